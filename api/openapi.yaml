@@ -54,6 +54,7 @@ paths:
               additionalProperties: false
               description: It has either pool and quantity, or items. A cart of items is granted whole or not at all.
               properties:
+                durability: {$ref: "#/components/schemas/Durability"}
                 id: {$ref: "#/components/schemas/Name"}
                 pool: {$ref: "#/components/schemas/Name"}
                 quantity: {$ref: "#/components/schemas/Quantity"}
@@ -87,6 +88,14 @@ paths:
     post:
       operationId: confirm
       summary: Make a hold permanent (role sell)
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                durability: {$ref: "#/components/schemas/Durability"}
       responses:
         "200": {$ref: "#/components/responses/Grant"}
         "404": {$ref: "#/components/responses/NotFound"}
@@ -134,6 +143,7 @@ paths:
                 Without quantity, all that remains is released. A quantity needs an id, which is scoped to the grant.
                 On a cart, pool selects one item, and a quantity needs it.
               properties:
+                durability: {$ref: "#/components/schemas/Durability"}
                 pool: {$ref: "#/components/schemas/Name"}
                 id: {$ref: "#/components/schemas/Name"}
                 quantity: {$ref: "#/components/schemas/Quantity"}
@@ -696,6 +706,12 @@ components:
     Delta: {type: integer, format: int64, minimum: -9007199254740991, maximum: 9007199254740991, description: Not 0.}
     TTL: {type: integer, nullable: true, format: int64, minimum: 1, maximum: 31536000000, description: Milliseconds until an unconfirmed hold expires.}
     State: {type: string, enum: [held, confirmed, released, expired, none]}
+    Durability:
+      type: string
+      enum: [local, remote]
+      description: >-
+        With remote, the response waits until another site has synced the result, and is 503 copy_unreachable after 3 s.
+        It is no part of the request's identity. The default is local.
     IfState: {type: string, enum: [held], description: A confirmed grant then gets 409 confirmed and keeps its units.}
     Items:
       type: array
@@ -723,7 +739,7 @@ components:
             pool_not_found, pool_exists, pool_deleted, pool_in_use, pool_closed, upgrade_incomplete, vouch_refused, unavailable, not_ready,
             invalid_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout, too_large, upgrade_required,
             http_version_not_supported]
-        reason: {type: string, enum: [rights_unreachable, home_unreachable, overloaded, timeout, recovering]}
+        reason: {type: string, enum: [rights_unreachable, home_unreachable, copy_unreachable, overloaded, timeout, recovering]}
         pool: {type: string, description: The item that made a cart fail.}
         pending_sites:
           type: array
@@ -779,6 +795,7 @@ components:
       description: A grant has the members of POST /v1/grants. The others have grant_id, and the members of their own calls.
       properties:
         op: {type: string, enum: [grant, release, confirm, extend, cancel]}
+        durability: {$ref: "#/components/schemas/Durability"}
         items: {$ref: "#/components/schemas/Items"}
         if_state: {$ref: "#/components/schemas/IfState"}
         id: {$ref: "#/components/schemas/Name"}
@@ -924,6 +941,15 @@ components:
               leader_missing: {type: boolean}
               state: {type: string, enum: [serving, degraded, stopped, unreachable]}
               voters: {type: array, items: {type: string}}
+              copy:
+                type: object
+                additionalProperties: false
+                description: The off-site copy. Absent without a serving leader, and in a cluster of one site.
+                required: [holder, lag_ms, lag_bytes]
+                properties:
+                  holder: {type: string, description: Empty while no node of another site accepts the copy.}
+                  lag_ms: {type: integer, format: int64, description: The age of the oldest commit that the copy lacks.}
+                  lag_bytes: {type: integer, format: int64}
               positions:
                 type: array
                 description: The responding replicas and, if the shard does not serve, its witnesses.

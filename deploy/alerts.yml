@@ -41,6 +41,21 @@ groups:
           summary: "Shard {{ $labels.shard }} has {{ $value }} working voters, and stops at the next failure"
           runbook: dead-node
 
+      - alert: EscrowdCopyLagging
+        expr: max by (shard) (escrowd_copy_lag_seconds) > 10
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "No other site has the last {{ $value | humanizeDuration }} of the writes of shard {{ $labels.shard }}"
+          runbook: lagging-copy
+
+      - alert: EscrowdCopyDiverged
+        expr: max by (shard) (escrowd_diverged_copies) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has lost writes that its off-site copy has, and can oversell"
+          runbook: diverged-copy
+
       - alert: EscrowdNodeDown
         expr: up{job="escrowd"} == 0
         for: 2m

@@ -9,6 +9,7 @@ func newClusterCommand() *cobra.Command {
 	addFinalizeUpgradeCommand(group, flags)
 	addVouchCommand(group, flags)
 	addRecoverCommand(group, flags)
+	addBackupCommand(group, flags)
 	addSettleCommand(group, flags)
 	return group
 }

@@ -25,7 +25,8 @@ func addRecoverCommand(group *cobra.Command, flags *remoteFlags) {
 	command.Long = `Replace shards that have lost commits, or cannot start, by new incarnations. Shards that serve are left alone.
 
 The command adds the recovery to --config, and waits up to --timeout until every running node has loaded that file. Each new
-incarnation then inherits the longest surviving record log. All units that the retired shards owned are quarantined, and their ids
+incarnation then inherits the longest record log of a surviving replica, an off-site copy or --from.
+All units that the retired shards owned are quarantined, and their ids
 get "503 recovering", until "escrowd cluster settle". New ids that name the incarnation sell at once.
 
 It is safe to interrupt and to repeat. See docs/runbook.md#recover-and-settle.`
@@ -33,11 +34,24 @@ It is safe to interrupt and to repeat. See docs/runbook.md#recover-and-settle.`
 	var options disaster.RecoverOptions
 	command.Flags().StringSliceVar(&siteNames, "site", nil, "recover every stopped shard of this `site`")
 	command.Flags().BoolVar(&options.IsForced, "force", false, "also retire shards that serve; omit it from a repeat")
+	command.Flags().BoolVar(&options.AcceptsLoss, "accept-loss", false, "continue although a shard's latest off-site copy is missing, or its logs have diverged")
+	backupPath := command.Flags().String("from", "", "also consider the backup in this `directory`")
 	group.AddCommand(bindConfigEdit(command, func(command *cobra.Command, file *config.File, arguments []string) (err error) {
 		if options.Shards, err = selectShards(file.Cluster, arguments, siteNames); err != nil {
 			return err
 		}
-		return recoverShards(command, flags, file, options)
+		if !command.Flags().Changed("from") {
+			return recoverShards(command, flags, file, options)
+		}
+		if _, err := os.Stat(*backupPath); err != nil {
+			return fmt.Errorf("--from: %w", err)
+		}
+		return useBackup(*backupPath, file.Cluster.ID, disaster.OpenBackup, func(backup *disaster.Backup) error {
+			if options.Sources, err = backup.ListSources(file.Cluster, options.Shards); err != nil {
+				return fmt.Errorf("--from=%q: %w", *backupPath, err)
+			}
+			return recoverShards(command, flags, file, options)
+		})
 	}))
 }
 

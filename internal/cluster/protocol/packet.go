@@ -37,6 +37,7 @@ type Packet struct {
 	// RecoveryCount is that of the sender's configuration. Retirements is set if the receiver's is known to be lower.
 	RecoveryCount uint32
 	Retirements   []Retirement
+	CopyMessages  []CopyMessage
 }
 
 // Reset empties the packet and keeps its capacity. It must precede decoding, which leaves the fields that an older sender
@@ -45,6 +46,7 @@ func (packet *Packet) Reset() {
 	*packet = Packet{
 		Replication:    packet.Replication[:0], // No reader keeps a message, so the decoder reuses their memory.
 		StatusMessages: resetSlice(packet.StatusMessages),
+		CopyMessages:   resetSlice(packet.CopyMessages),
 		Requests:       resetSlice(packet.Requests),
 		Responses:      resetSlice(packet.Responses),
 		Envelopes:      resetSlice(packet.Envelopes),

@@ -1712,8 +1712,8 @@ func (z *LimitReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replication)))
 	for za0001 := range z.Replication {
@@ -1772,6 +1772,14 @@ func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Retirements[za0008].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Retirements", za0008)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CopyMessages)))
+	for za0009 := range z.CopyMessages {
+		o, err = z.CopyMessages[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyMessages", za0009)
 			return
 		}
 	}
@@ -2051,6 +2059,31 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyMessages")
+			return
+		}
+		if zb0013 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.CopyMessages) >= int(zb0013) {
+			z.CopyMessages = (z.CopyMessages)[:zb0013]
+		} else {
+			z.CopyMessages = make([]CopyMessage, zb0013)
+		}
+		for za0009 := range z.CopyMessages {
+			bts, err = z.CopyMessages[za0009].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopyMessages", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2092,6 +2125,10 @@ func (z *Packet) Msgsize() (s int) {
 	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize
 	for za0008 := range z.Retirements {
 		s += z.Retirements[za0008].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0009 := range z.CopyMessages {
+		s += z.CopyMessages[za0009].Msgsize()
 	}
 	return
 }

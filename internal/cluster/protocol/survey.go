@@ -58,6 +58,8 @@ type ReplicaStatus struct {
 	IsStalled bool
 	// Phase is set on a leader.
 	Phase RecoveryPhase
+	// Copy is set on a serving leader, unless the cluster has one site.
+	Copy *CopyStatus
 }
 
 // IsLeader reports whether the replica leads its shard.

@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
 )
 
@@ -24,7 +26,11 @@ func planLossRun(random *rand.Rand, plan *runPlan) {
 	plan.hasOutage, plan.runOutage = true, func(*faultInjector) { run.runDisasters() }
 }
 
-type lossRun struct{ *workload }
+type lossRun struct {
+	*workload
+	// mayLackCopy is set once a fault outside the destroyed site may have lost a remotely durable write.
+	mayLackCopy bool
+}
 
 func (run *lossRun) runLoad() {
 	run.simulator.RunFor(drawLogUniform(run.random, 50*time.Millisecond, 3*time.Second))
@@ -34,6 +40,7 @@ func (run *lossRun) runDisasters() {
 	simulator := run.simulator
 	simulator.Heal()
 	simulator.WaitUntilReady()
+	simulator.waitForCopies(func(status *protocol.CopyStatus) bool { return status.HasHolder && status.Lag < time.Second })
 	run.runLoad()
 	returnMachines := run.loseMachines()
 	if drawBool(run.random, 0.3) {
@@ -76,8 +83,12 @@ func (run *lossRun) loseMachines() (returnMachines func() func()) {
 	for _, id := range nodes {
 		simulator.Start(id)
 	}
+	for id, node := range simulator.nodes {
+		run.mayLackCopy = run.mayLackCopy || id.GetSiteIndex() != siteIndex && (node.hasReplacedDisk || node.isCorrupted)
+	}
+	options := disaster.RecoverOptions{Shards: simulator.listSiteShards(siteIndex), AcceptsLoss: run.mayLackCopy || len(simulator.cluster.Sites) == 1}
 	run.repeatCommand(func() error {
-		_, err := simulator.Recover(disaster.RecoverOptions{Shards: simulator.listSiteShards(siteIndex)})
+		_, err := simulator.Recover(options)
 		return err
 	})
 	run.runLoad()
@@ -87,6 +98,11 @@ func (run *lossRun) loseMachines() (returnMachines func() func()) {
 func (run *lossRun) settle() {
 	run.simulator.RunFor(maxResponseTime) // The calls in progress end.
 	calls := run.simulator.ListRecordedCalls()
+	if !run.mayLackCopy { // The final checks then find a remotely durable write only if a copy has kept it.
+		calls = slices.DeleteFunc(calls, func(call disaster.RecordedCall) bool {
+			return call.Request.IsRemote && !call.IsUncertain() && !run.simulator.mayHaveForgotten(call.Request.ID, run.simulator.now)
+		})
+	}
 	run.repeatCommand(func() error {
 		_, err := run.simulator.Settle(disaster.SettleOptions{Calls: calls})
 		return err
