@@ -131,7 +131,7 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 	case operation == protocol.OperationCancel:
 		return current.importCancel(call), nil
 	case !current.found:
-		return false, conflictError("neither the shard nor the file has the grant")
+		return false, conflictError("neither the shard nor the file has the grant; add its line, or remove this one if its pool was deleted")
 	case operation == protocol.OperationConfirm:
 		return current.importConfirm(call)
 	case operation == protocol.OperationExtend:

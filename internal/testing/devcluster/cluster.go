@@ -76,11 +76,13 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return cluster, nil
 }
 
+// lockDirectory locks a subdirectory, because the commands that edit the configuration lock directory itself.
 func lockDirectory(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	lockPath := filepath.Join(directory, "logs")
+	if err := os.MkdirAll(lockPath, 0o755); err != nil {
 		return nil, err
 	}
-	lock, err := os.Open(directory)
+	lock, err := os.Open(lockPath)
 	if err != nil {
 		return nil, err
 	}
