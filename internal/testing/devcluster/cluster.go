@@ -97,9 +97,6 @@ func (cluster *Cluster) launchNodes(ctx context.Context, options Options) (err e
 	if cluster.file, cluster.links, err = prepareDirectory(options); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Join(cluster.directory, "logs"), 0o755); err != nil {
-		return err
-	}
 	for _, id := range listActiveNodes(cluster.file.Cluster) {
 		cluster.nodes = append(cluster.nodes, newNode(cluster, id))
 	}

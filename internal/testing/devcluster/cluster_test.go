@@ -223,6 +223,7 @@ func TestClusterResumesWithItsLayout(t *testing.T) {
 	node, options := readFirstNode(t, first), Options{Directory: first.directory}
 	_, err := Start(t.Context(), options)
 	requireErrorText(t, err, "another dev cluster")
+	requireNoError(t, config.Edit(first.file.Path, (*config.File).Save)) // It must not wait for the cluster's lock.
 	requireNoError(t, first.SetRoundTrip("fra", "iad", time.Second))
 	requireNoError(t, first.CutLink("fra", "iad", false))
 	requireNoError(t, first.PauseNode("fra-0"))
