@@ -42,6 +42,27 @@ func (f *fixture) replaceLostSite() {
 	f.runBlock("Recover", "fra/0 1 true", "fra/1 1 true", "fra/2 1 true")
 }
 
+// startFormerMachines boots the replaced hosts of fra's nodes, with their old directories and configuration.
+func (f *fixture) startFormerMachines(nodeIndexes ...int) {
+	f.t.Helper()
+	for _, index := range nodeIndexes {
+		name, host := fraNodes[index], fmt.Sprintf("%s1.%d", f.network, index+1)
+		f.requireNoError(os.Rename(f.getHostPath(host)+".off", f.getHostPath(host)))
+		f.requireNoError(os.Mkdir(f.getHostPath(host, "dev/shm"), 0o700))
+		successor, _ := f.processes.LoadAndDelete(name)
+		f.requireNoError(f.startUnit(host, name))
+		former, _ := f.processes.Swap(name, successor)
+		f.t.Cleanup(func() {
+			_ = former.(*process).Kill() // It may have exited.
+			<-former.(*process).exited
+		})
+	}
+	for _, index := range nodeIndexes {
+		f.waitForResult(fmt.Sprintf(`curl -sS --cacert "$ESCROWD_CA_FILE" -H "Authorization: Bearer $ESCROWD_TOKEN" `+
+			`https://127.0.1.%d:7400/v1/grants -d '{"id":"@fra/%d:former","pool":"show-1","quantity":1}'`, index+1, index), 0, `"status":503`)
+	}
+}
+
 func TestLostSiteThatWasCutOff(t *testing.T) {
 	f := startFixture(t)
 	requireStep := func(script string, exitCode int, fragments ...string) {
@@ -72,6 +93,7 @@ func TestLostSiteThatWasCutOff(t *testing.T) {
 	f.settleFromRecords(`{"op":"confirm","grant_id":"@fra:cart"}`, `{"op":"grant","id":"@fra:hold","pool":"parking","quantity":2,"ttl_ms":3600000}`,
 		`{"op":"grant","id":"@fra:cart","items":[{"pool":"show-1","quantity":3},{"pool":"parking","quantity":5}],"ttl_ms":3600000}`)
 	f.runBlock("Settle", "No shard waits")
+	f.startFormerMachines(0, 1, 2)
 	requireStep(cart+"; escrowd grant get @fra:cart; escrowd grant confirm @fra:hold", 0, "confirmed")
 	requireStep("escrowd grant create parking 76 --id @iad:excess", exitRefused, "sold_out")
 	requireStep("escrowd grant release @fra:cart; escrowd grant create parking 80 --id @fra:rest", 0)

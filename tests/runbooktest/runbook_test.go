@@ -73,6 +73,7 @@ func TestTwoDeadMachines(t *testing.T) {
 	f.waitForReadinessStatus("fra-0", http.StatusServiceUnavailable)
 	f.waitForSales("iad", "sin")
 	f.replaceTwoMachines()
+	f.startFormerMachines(1, 2)
 	f.verifyRecovery()
 }
 
