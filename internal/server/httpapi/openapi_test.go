@@ -22,6 +22,7 @@ var exampleBodies = map[string]string{
 	"makeIds":         `{"pool":"show","count":2}`,
 	"release":         `{"id":"r","quantity":1}`,
 	"extend":          `{"id":"e","ttl_ms":1000}`,
+	"confirm":         `{"durability":"remote"}`,
 	"cancel":          `{"if_state":"held"}`,
 	"createPool":      `{"limit":10,"site_weights":{"fra":2}}`,
 	"openPool":        `{"id":"a"}`,

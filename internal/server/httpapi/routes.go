@@ -49,7 +49,7 @@ var routes = compileRoutes([]Route{
 	{Method: http.MethodPost, Pattern: "/v1/batch", Role: credentials.RoleSell, handle: (*Server).handleBatch, HasBody: true},
 	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}", Role: credentials.RoleRead, handle: (*Server).handleGetPool},
 	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/releases", Role: credentials.RoleSell, parseCall: (*Exchange).parseReleaseCall, HasBody: true},
-	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/confirm", Role: credentials.RoleSell, parseCall: (*Exchange).parseConfirmCall},
+	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/confirm", Role: credentials.RoleSell, parseCall: (*Exchange).parseConfirmCall, HasBody: true},
 	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/cancel", Role: credentials.RoleSell, parseCall: (*Exchange).parseCancelCall, HasBody: true},
 	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/extensions", Role: credentials.RoleSell, parseCall: (*Exchange).parseExtensionCall, HasBody: true},
 	{Method: http.MethodGet, Pattern: "/v1/grants/{id}", Role: credentials.RoleRead, parseCall: (*Exchange).parseGetCall},

@@ -187,7 +187,7 @@ func (backend *Backend) GetStatus() protocol.NodeStatus {
 	status := protocol.NodeStatus{
 		Node:     backend.Node,
 		Links:    []protocol.LinkStatus{{Peer: backend.Node, Reachable: true, RoundTrip: time.Millisecond}},
-		Replicas: []protocol.ReplicaStatus{{Role: "leader", Term: 1, Voters: []topology.NodeID{backend.Node}}},
+		Replicas: []protocol.ReplicaStatus{{Role: "leader", Term: 1, Voters: []topology.NodeID{backend.Node}, Copy: &protocol.CopyStatus{}}},
 		Counters: protocol.Counters{PeerMessagesSent: 7},
 		Disk:     &protocol.DiskSpace{SizeBytes: 100, AvailableBytes: 50},
 	}

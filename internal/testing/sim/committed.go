@@ -149,7 +149,16 @@ func (simulator *Simulator) GetFreeUnits(id topology.ShardID, pool string) int64
 
 // GetLeader returns the node that has led a shard in the highest term.
 func (simulator *Simulator) GetLeader(id topology.ShardID) topology.NodeID {
-	return simulator.committed.getShard(id).leader
+	leader := simulator.committed.getShard(id).leader
+	if simulator.config.SkipsStateChecks { // No check has observed the leaderships.
+		var term uint64
+		for _, node := range simulator.ListSiteNodes(id.GetSiteIndex()) {
+			if status, found := simulator.nodes[node].findReplica(id); found && status.HasLeader && status.Term > term {
+				leader, term = status.Leader, status.Term
+			}
+		}
+	}
+	return leader
 }
 
 // DeclareLost says that the scenario has destroyed every copy of a shard, which is outside the fault

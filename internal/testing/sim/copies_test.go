@@ -27,11 +27,11 @@ func (scenario *scenario) getHolder(shard topology.ShardID) topology.NodeID {
 	return scenario.GetCopyStatus(shard).Holder
 }
 
-func (scenario *scenario) listCopies(shard topology.ShardID) map[topology.NodeID]protocol.StoredCopy {
+func (scenario *scenario) listFirstShardCopies() map[topology.NodeID]protocol.StoredCopy {
 	copies := map[topology.NodeID]protocol.StoredCopy{}
 	for id, node := range scenario.nodes {
 		stored, _ := node.process.engine.GetCopyHolder().ListCopies()
-		if index := slices.IndexFunc(stored, func(stored protocol.StoredCopy) bool { return stored.ID.Shard == shard }); index >= 0 {
+		if index := slices.IndexFunc(stored, func(stored protocol.StoredCopy) bool { return stored.ID.Shard == 0 }); index >= 0 {
 			copies[id] = stored[index]
 		}
 	}
@@ -53,9 +53,9 @@ func (scenario *scenario) measureCopyTraffic(run func()) (traffic copyTraffic) {
 	return traffic
 }
 
-func (scenario *scenario) grantRemotely() (id string) {
+func (scenario *scenario) grantRemotely() {
 	scenario.t.Helper()
-	return scenario.expectCode(protocol.CodeOK, 0, makeRemote(makeGrant(scenario.MakeHomedID(0), 2))).Request.ID
+	scenario.expectCode(protocol.CodeOK, 0, makeRemote(makeGrant(scenario.MakeHomedID(0), 2)))
 }
 
 func (scenario *scenario) destroySite(siteIndex int) {
@@ -94,7 +94,7 @@ func TestCopyIsInNearestSiteAndIdleShardsSendNothing(t *testing.T) {
 	holder := scenario.getHolder(0)
 	scenario.WipeDisk(holder)
 	scenario.Start(holder)
-	scenario.pollUntil("the idle shard has replaced its lost copy", time.Minute, func() bool { return scenario.listCopies(0)[holder].End.Length > 0 })
+	scenario.pollUntil("the idle shard has replaced its lost copy", time.Minute, func() bool { return scenario.listFirstShardCopies()[holder].End.Length > 0 })
 }
 
 func TestRemoteConfirmWaitsOneRoundTrip(t *testing.T) {
@@ -163,7 +163,7 @@ func TestFailedHolderIsReplaced(t *testing.T) {
 			scenario.require(second != first && scenario.now-startedAt < 3*time.Second, "holder=%s after wait=%v, expected another", formatID(second), scenario.now-startedAt)
 			scenario.Heal()
 			scenario.RunFor(time.Second)
-			scenario.pollUntil("the former copy is removed", 20*time.Second, func() bool { return len(scenario.listCopies(0)) == 1 })
+			scenario.pollUntil("the former copy is removed", 20*time.Second, func() bool { return len(scenario.listFirstShardCopies()) == 1 })
 			scenario.finish()
 		})
 	}
@@ -249,6 +249,31 @@ func (scenario *scenario) updateBackup(fs disk.FS) *disaster.Backup {
 	return backup
 }
 
+// No peer survives that knows the pool's limit.
+func TestWholeClusterIsRestoredFromBackup(t *testing.T) {
+	t.Parallel()
+	scenario, fs := newScenario(t, Config{ShardCounts: []int{3, 3}}, 1000), disk.NewMemoryFS()
+	for siteIndex := range 2 {
+		scenario.expectCode(protocol.CodeOK, siteIndex, makeGrant(scenario.MakeID(siteIndex), 7))
+		scenario.require(scenario.updateBackup(fs).Close() == nil, "the backup did not close")
+		fs.Crash(scenario.random)
+	}
+	scenario.Destroy(scenario.cluster.ListNodes()...)
+	scenario.startNodes(scenario.cluster.ListNodes())
+	options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
+	scenario.expectConsentError("no node has its records", options)
+
+	_, err := disaster.OpenBackup(fs, "other")
+	scenario.require(err != nil, "another cluster opened the backup")
+	backup, err := disaster.OpenBackup(fs, scenario.cluster.ID)
+	scenario.require(err == nil, "open: %v", err)
+	options.Sources, err = backup.ListSources(scenario.cluster, options.Shards)
+	scenario.require(err == nil, "list: %v", err)
+	scenario.restoreShards(options)
+	scenario.expectUnits(14, 0)
+	scenario.finish()
+}
+
 func TestRecoveryNeedsConsentWithoutLatestCopy(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 4}}, 1000)
@@ -281,7 +306,7 @@ func TestHolderFencesRetiredIncarnation(t *testing.T) {
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 1000)
 	scenario.RunFor(time.Second)
 	holder := scenario.getHolder(0)
-	heal, before := scenario.Partition(scenario.ListSiteNodes(0)), scenario.listCopies(0)[holder]
+	heal, before := scenario.Partition(scenario.ListSiteNodes(0)), scenario.listFirstShardCopies()[holder]
 	var delayed [][]byte
 	scenario.network.observePacket = func(from, to topology.NodeID, packet *protocol.Packet) {
 		if from == 0 && to == holder && len(packet.CopyMessages) > 0 {
@@ -299,7 +324,7 @@ func TestHolderFencesRetiredIncarnation(t *testing.T) {
 		scenario.nodes[holder].receivePacket(0, payload)
 	}
 	scenario.RunFor(50 * time.Millisecond)
-	after := scenario.listCopies(0)[holder]
+	after := scenario.listFirstShardCopies()[holder]
 	scenario.require(after == before, "the retired copy is %+v, expected %+v", after, before)
 }
 
@@ -312,7 +337,7 @@ func TestCopyOfRolledBackSiteIsKept(t *testing.T) {
 	for range 5 {
 		scenario.grantRemotely()
 	}
-	backup, expected, latest := scenario.updateBackup(fs), scenario.listCopies(0)[holder], scenario.nodes[holder].fs.Clone()
+	backup, expected, latest := scenario.updateBackup(fs), scenario.listFirstShardCopies()[holder], scenario.nodes[holder].fs.Clone()
 
 	// Every witness is rolled back too, so only the copy knows better.
 	scenario.beginLoss()
@@ -330,7 +355,7 @@ func TestCopyOfRolledBackSiteIsKept(t *testing.T) {
 		})
 	})
 	scenario.RunFor(10 * time.Second)
-	copies := scenario.listCopies(0)
+	copies := scenario.listFirstShardCopies()
 	scenario.require(len(copies) == 2 && copies[holder] == expected, "copies=%+v, expected %+v and a new one", copies, expected)
 	_, err := scenario.newCoordinator().UpdateBackup(backup)
 	scenario.require(err != nil && strings.Contains(err.Error(), "has commits that the shard lacks"), "the backup has error=%v", err)

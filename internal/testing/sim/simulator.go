@@ -32,8 +32,8 @@ type Config struct {
 	HostCount int
 	// HasLongNames pads generated ids and pool names to the longest length that the API accepts.
 	HasLongNames bool
-	// SkipsStateChecks turns off the checks that read every row after every commit, and with them GetTotals,
-	// GetLeader and Finish.
+	// SkipsStateChecks turns off the checks that read every row after every commit, and with them GetTotals
+	// and Finish.
 	SkipsStateChecks bool
 	// MinRoundTrip and MaxRoundTrip bound the round trip that is drawn for each pair of sites. The
 	// defaults are 30 ms and 150 ms.
