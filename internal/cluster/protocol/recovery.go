@@ -106,7 +106,7 @@ type RecoveryReport struct {
 	OutdatedPeers  []topology.NodeID
 	Chunk          []byte
 
-	// These describe a shard. Log is set only in PhaseCopying. KnownUntilMillis is the Unix time of the last inherited record, or 0.
+	// These describe a shard. Log is set only in PhaseCopying. KnownUntilMillis is the Unix time after which commits may be lost, or 0.
 	Phase            RecoveryPhase
 	Log              StoredLog
 	KnownUntilMillis int64

@@ -189,7 +189,7 @@ func (settler *settler) activateShard() {
 			settler.pools.announcePool(account.Name)
 		}
 	}
-	settler.ledger.SetPhase(protocol.PhaseActive)
+	settler.ledger.FinishSettlement()
 	for _, id := range settler.frozenExpiries {
 		settler.postponedExpiries.Set(id, settler.now.Monotonic)
 	}

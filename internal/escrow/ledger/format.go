@@ -46,21 +46,22 @@ const (
 
 // A Record is stored under its id, where an empty value means none. Ids have no control characters, so these keys cannot collide.
 const (
-	releaseRecordPrefix   = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
-	extensionRecordPrefix = "\x04" // + grant id + "\x00" + extension id: ExtensionRecord
-	itemEventRecordPrefix = "\x05" // + grant id: no body, only the event of one item of a cart
-	purgeRecordPrefix     = "\x06" // + pool name: no body, only the event
-	earlySaleRecordPrefix = "\x14" // + the name of a pool that does not exist yet: a protocol.Sale
-	handoffRecordPrefix   = "\x03" // + big-endian home shard and handoff id: whether it was applied
-	increaseRecordPrefix  = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if applied
-	unclaimRecordPrefix   = "\x0e" // + id: the number of its rejected claims
-	resultRecordPrefix    = "\x11" // + big-endian node and call id: the code and then the pool of an overwritten ResultRow
-	rangeRecordPrefix     = "\x12" // + big-endian node and index of a callRange that has such records: no value
-	confirmRecordPrefix   = "\x0c" // + grant id, once a confirm was refused: no value
-	refusalRecordPrefix   = "\x13" // + id: whether it is closed; + id + "\x00" + a request's other fields: its code and then its pool
-	limitRecordPrefix     = "\x1a" // + pool name: LimitRecord
-	saleRecordPrefix      = "\x1b" // + pool name: a protocol.Sale with only its last call
-	startRecordPrefix     = "\x1c" // The recovery number of the incarnation that wrote the following records
+	releaseRecordPrefix    = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
+	extensionRecordPrefix  = "\x04" // + grant id + "\x00" + extension id: ExtensionRecord
+	itemEventRecordPrefix  = "\x05" // + grant id: no body, only the event of one item of a cart
+	purgeRecordPrefix      = "\x06" // + pool name: no body, only the event
+	earlySaleRecordPrefix  = "\x14" // + the name of a pool that does not exist yet: a protocol.Sale
+	handoffRecordPrefix    = "\x03" // + big-endian home shard and handoff id: whether it was applied
+	increaseRecordPrefix   = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if applied
+	unclaimRecordPrefix    = "\x0e" // + id: the number of its rejected claims
+	resultRecordPrefix     = "\x11" // + big-endian node and call id: the code and then the pool of an overwritten ResultRow
+	rangeRecordPrefix      = "\x12" // + big-endian node and index of a callRange that has such records: no value
+	confirmRecordPrefix    = "\x0c" // + grant id, once a confirm was refused: no value
+	refusalRecordPrefix    = "\x13" // + id: whether it is closed; + id + "\x00" + a request's other fields: its code and then its pool
+	limitRecordPrefix      = "\x1a" // + pool name: LimitRecord
+	saleRecordPrefix       = "\x1b" // + pool name: a protocol.Sale with only its last call
+	startRecordPrefix      = "\x1c" // The recovery number of the incarnation that wrote the following records
+	activationRecordPrefix = "\x1d" // The preceding records include a settlement's imports: no value
 )
 
 // Identity tells a shard apart from one that was created again after losing every copy.
@@ -88,12 +89,14 @@ type Identity struct {
 	Phase          protocol.RecoveryPhase
 	// InheritedLength is the part of the record log that was copied from a predecessor, and IndexedLength the part that the rows reflect.
 	InheritedLength, IndexedLength int64
-	// KnownUntilMillis is the Unix time of the last inherited record.
+	// KnownUntilMillis is the Unix time of the last inherited record before the first unsettled loss.
 	KnownUntilMillis int64
 	LogStarts        []LogStart
 	// UncountedLength is the length of the record log at the upgrade to format 6. Until a fence has reset it, the handoff totals with
 	// UnknownPeer also include the units that the shard's own grants had then.
 	UncountedLength int64
+	// HasUnsettledLoss says that no activation record follows the last start record before IndexedLength.
+	HasUnsettledLoss bool
 }
 
 // PoolRow is a shard's durable part of a pool, links aside.

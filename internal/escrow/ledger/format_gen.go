@@ -546,8 +546,8 @@ func (z HandoffTotals) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendInt(o, z.FormatVersion)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendBool(o, z.IsRegistered)
@@ -580,6 +580,7 @@ func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.LogStarts[za0003].Offset)
 	}
 	o = msgp.AppendInt64(o, z.UncountedLength)
+	o = msgp.AppendBool(o, z.HasUnsettledLoss)
 	return
 }
 
@@ -805,6 +806,14 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasUnsettledLoss, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUnsettledLoss")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -823,7 +832,7 @@ func (z *Identity) Msgsize() (s int) {
 	for za0002 := range z.Retirements {
 		s += z.Retirements[za0002].Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LogStarts) * (23 + msgp.Uint32Size + msgp.Int64Size)) + msgp.Int64Size
+	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LogStarts) * (23 + msgp.Uint32Size + msgp.Int64Size)) + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

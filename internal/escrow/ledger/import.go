@@ -240,11 +240,32 @@ func (current *importer) importConfirm(call *protocol.ImportedCall) (isAdded boo
 		return false, conflictError("the id was refused, or its hold has expired")
 	}
 	// The file may list a release before the confirm that it followed.
-	if units := cmp.Or(cmp.Or(call.Response, &protocol.Response{}).Grant.Remaining, record.ConfirmedUnits, record.Quantity); units != record.ConfirmedUnits {
-		record.ConfirmedUnits = units
+	var totalUnits int64
+	for index, units := range listReportedUnits(call, record) {
+		if totalUnits += units; record.IsCart() {
+			record.Items[index].ConfirmedUnits = units
+		}
+	}
+	if totalUnits = cmp.Or(totalUnits, record.Quantity); totalUnits != record.ConfirmedUnits {
+		record.ConfirmedUnits = totalUnits
 		current.PutRecord(current.id, record)
 	}
 	return true, nil
+}
+
+// listReportedUnits returns the remaining units of each item in the response of call, or else in record.
+func listReportedUnits(call *protocol.ImportedCall, record *Record) (units []int64) {
+	reported := cmp.Or(call.Response, &protocol.Response{}).Grant
+	reportedItems := cmp.Or(reported.Cart, &protocol.Cart{}).Items
+	for item := range record.RangeItems {
+		if index := slices.IndexFunc(reportedItems, func(other protocol.Item) bool { return other.Pool == item.Pool }); index >= 0 {
+			item.Remaining = reportedItems[index].Remaining
+		} else if !record.IsCart() {
+			item.Remaining = cmp.Or(reported.Remaining, item.Remaining)
+		}
+		units = append(units, item.Remaining)
+	}
+	return units
 }
 
 func (current *importer) importExtension(call *protocol.ImportedCall) (isAdded bool, err error) {
@@ -253,10 +274,7 @@ func (current *importer) importExtension(call *protocol.ImportedCall) (isAdded b
 		return false, err
 	}
 	current.Extend(current.id, request.ReleaseID, record, current.getExpiry(call), 0)
-	extension := ExtensionRecord{TTLMillis: request.TTLMillis, Code: protocol.CodeOK, ExpiresAtMillis: current.getExpiry(call)}
-	for item := range record.RangeItems {
-		extension.Remaining = append(extension.Remaining, item.Remaining)
-	}
+	extension := ExtensionRecord{TTLMillis: request.TTLMillis, Code: protocol.CodeOK, ExpiresAtMillis: current.getExpiry(call), Remaining: listReportedUnits(call, record)}
 	current.PutExtension(current.id, request.ReleaseID, record, extension)
 	return true, nil
 }

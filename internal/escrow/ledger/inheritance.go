@@ -53,13 +53,19 @@ func (ledger *Ledger) FinishCopy(recoveryNumber uint32) {
 	ledger.SetPhase(protocol.PhaseIndexing)
 }
 
+// FinishSettlement ends the freeze, and tells a successor that the log lacks no earlier write.
+func (ledger *Ledger) FinishSettlement() {
+	ledger.store.PutRecord(activationRecordPrefix, nil)
+	ledger.SetPhase(protocol.PhaseActive)
+}
+
 // InheritedPage holds what consecutive inherited records say about the rows. Filling it needs no event loop.
 type InheritedPage struct {
 	entries          []inheritedEntry
 	knownUntilMillis int64
 }
 
-// inheritedEntry has one of its pointers set.
+// inheritedEntry has one of its pointers set, unless it is an activation.
 type inheritedEntry struct {
 	key          string
 	record       *Record
@@ -68,12 +74,14 @@ type inheritedEntry struct {
 	start        *LogStart
 	purged       *string
 	returnedItem *protocol.Event
+	// precedingMillis is the latest time of the page's earlier records.
+	precedingMillis int64
 }
 
 // AddRecord takes the records in the order of the log.
 func (page *InheritedPage) AddRecord(stored recordlog.Record) error {
 	header, body, err := splitRecord(stored.Value)
-	entry := inheritedEntry{key: string(stored.Key)}
+	entry := inheritedEntry{key: string(stored.Key), precedingMillis: page.knownUntilMillis}
 	switch page.knownUntilMillis = max(page.knownUntilMillis, header.timeMillis); {
 	case err != nil:
 	case isOutcomeKey(entry.key) && len(body) > 0:
@@ -95,7 +103,7 @@ func (page *InheritedPage) AddRecord(stored recordlog.Record) error {
 	case entry.key == startRecordPrefix:
 		entry.start = &LogStart{Offset: stored.Offset}
 		entry.start.RecoveryNumber, _, err = msgp.ReadUint32Bytes(body)
-	default:
+	case entry.key != activationRecordPrefix:
 		return nil
 	}
 	page.entries = append(page.entries, entry)
@@ -104,6 +112,7 @@ func (page *InheritedPage) AddRecord(stored recordlog.Record) error {
 
 // InheritPage applies the records from Identity.IndexedLength to endOffset.
 func (ledger *Ledger) InheritPage(placement Placement, page *InheritedPage, endOffset int64) (err error) {
+	identity := &ledger.identity
 	for _, entry := range page.entries {
 		switch {
 		case entry.record != nil && entry.record.IsAdjustment && entry.record.Quantity < 0:
@@ -124,16 +133,25 @@ func (ledger *Ledger) InheritPage(placement Placement, page *InheritedPage, endO
 			pool.SetDeleted(false)
 			pool.Purge()
 		case entry.start != nil:
-			ledger.identity.LogStarts = append(ledger.identity.LogStarts, *entry.start)
+			identity.advanceKnownUntil(entry.precedingMillis)
+			identity.LogStarts, identity.HasUnsettledLoss = append(identity.LogStarts, *entry.start), true
+		case entry.key == activationRecordPrefix:
+			identity.HasUnsettledLoss = false
 		}
 	}
-	identity := &ledger.identity
-	identity.IndexedLength, identity.KnownUntilMillis = endOffset, max(identity.KnownUntilMillis, page.knownUntilMillis)
+	identity.IndexedLength = endOffset
+	identity.advanceKnownUntil(page.knownUntilMillis)
 	if endOffset > identity.InheritedLength {
 		identity.Phase, err = protocol.PhaseFrozen, cmp.Or(err, ledger.finishCartReleases(placement))
 	}
 	ledger.SetIdentity(*identity)
 	return err
+}
+
+func (identity *Identity) advanceKnownUntil(timeMillis int64) {
+	if !identity.HasUnsettledLoss {
+		identity.KnownUntilMillis = max(identity.KnownUntilMillis, timeMillis)
+	}
 }
 
 // openPool returns the one working copy of a pool, also of a tombstone. A new one has no CreatedLimit yet.

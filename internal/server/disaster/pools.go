@@ -72,7 +72,11 @@ func (s *settlement) addRecordedPools() error {
 			uncertainCreations = append(uncertainCreations, request)
 		case call.IsUncertain() || call.IsSoldOut():
 		case request.Operation == protocol.OperationDeletePool:
-			s.getPool(request.Pool).IsDeleted = true
+			pool, origin := s.getPool(request.Pool), s.Cluster.GetOrigin(request.Pool)
+			if !pool.IsDeleted && !s.isFrozen(origin) {
+				return fmt.Errorf("line=%d: pool=%q was not deleted, and its origin=%s has lost nothing", call.LineNumber, pool.Pool, s.Cluster.FormatShard(origin))
+			}
+			pool.IsDeleted = true
 		case request.Operation == protocol.OperationCreatePool:
 			pool := s.getPool(request.Pool)
 			if (pool.hasCreation || pool.CreatedLimit != 0) && !pool.IsDeleted && pool.CreatedLimit != request.Quantity {

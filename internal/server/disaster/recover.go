@@ -35,7 +35,7 @@ type ShardResult struct {
 	Incarnation uint32 `json:"incarnation"`
 	// NeedsSettlement is false for a shard that was not retired, or has been settled.
 	NeedsSettlement bool `json:"needs_settlement"`
-	// KnownUntil is the time of the last inherited record, or zero. The shop's records are needed from then on.
+	// KnownUntil is the time after which commits may be lost, or zero. The shop's records are needed from then on.
 	KnownUntil time.Time `json:"known_until,omitzero"`
 }
 

@@ -13,6 +13,9 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
+// undeliveredProblems are the refusals of a write that has reached no shard.
+var undeliveredProblems = []*Problem{problemUnauthorized, ProblemForbidden, ProblemNotFound, problemMethodNotAllowed, problemRequestTimeout, problemTooLarge}
+
 // ParseRecordedCall parses a line of `escrowd cluster settle --calls`. hasEffect is false for a refusal that is not an outcome.
 func ParseRecordedCall(line []byte, cluster *topology.Cluster) (call protocol.ImportedCall, hasEffect bool, err error) {
 	var decoder bodyDecoder
@@ -30,11 +33,18 @@ func ParseRecordedCall(line []byte, cluster *topology.Cluster) (call protocol.Im
 			return call, false, fmt.Errorf("%w, or else adjust, create or delete", item.finish())
 		}
 	}
+	if item.isNull(fieldResponse) {
+		return call, false, makeAmbiguousResponseError(item.values[fieldResponse])
+	}
 	if !item.hasField(fieldResponse) {
 		return call, true, item.finish()
 	}
 	call.Response, hasEffect, err = parseRecordedResponse(item.takeValue(fieldResponse), call.Request.Operation)
 	return call, hasEffect, cmp.Or(item.finish(), err)
+}
+
+func makeAmbiguousResponseError(value jsontext.Value) error {
+	return fmt.Errorf(`response=%s is ambiguous: expected the body of a response, {"code":"unavailable"} if there was none, or no such member for a success`, formatExcerpt(value))
 }
 
 func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (response *protocol.Response, hasEffect bool, err error) {
@@ -45,6 +55,13 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 		ExpiresAt time.Time `json:"expires_at"`
 		Released  *int64    `json:"released"`
 		Remaining int64     `json:"remaining"`
+		Outcome   string    `json:"outcome"`
+		Delta     *int64    `json:"delta"`
+		Limit     *int64    `json:"limit"`
+		Items     []struct {
+			Pool      string `json:"pool"`
+			Remaining int64  `json:"remaining"`
+		} `json:"items"`
 	}
 	if err := json.Unmarshal(value, &body); err != nil {
 		return nil, false, fmt.Errorf("response=%s must be the body of a response: %w", formatExcerpt(value), err)
@@ -52,17 +69,24 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 	response = &protocol.Response{Code: protocol.CodeOK, Grant: protocol.Grant{
 		Pool: body.Pool, Remaining: body.Remaining, State: protocol.State(max(slices.Index(stateNames[:], body.State), 0)), ExpiresAtMillis: max(body.ExpiresAt.UnixMilli(), 0),
 	}}
+	for _, item := range body.Items {
+		response.Grant.Cart = cmp.Or(response.Grant.Cart, &protocol.Cart{})
+		response.Grant.Cart.Items = append(response.Grant.Cart.Items, protocol.Item{Pool: item.Pool, Remaining: item.Remaining})
+	}
 	switch {
 	case body.Code == problemOverloaded.code:
 		response.Code = protocol.CodeTimeout
 	case body.Code == refusals[protocol.CodeSoldOut].problem.code && (operation == protocol.OperationGrant || operation == protocol.OperationAdjust):
 		response.Code = protocol.CodeSoldOut
-	case slices.ContainsFunc(refusals[:], func(known refusal) bool { return known.problem != nil && known.problem.code == body.Code }):
+	case slices.ContainsFunc(refusals[:], func(known refusal) bool { return known.problem != nil && known.problem.code == body.Code }),
+		slices.ContainsFunc(undeliveredProblems, func(known *Problem) bool { return known.code == body.Code }):
 		return nil, false, nil
 	case body.Code != "":
 		return nil, false, fmt.Errorf("response.code=%.*q is unknown", maxExcerptLength, body.Code)
 	case body.Released != nil:
 		response.Released = *body.Released
+	case body.Outcome == "" && body.State == "" && body.ExpiresAt.IsZero() && body.Delta == nil && body.Limit == nil:
+		return nil, false, makeAmbiguousResponseError(value)
 	case operation == protocol.OperationRelease:
 		response = nil
 	}
