@@ -19,6 +19,7 @@ const statusInterval = 70 * time.Millisecond
 
 var (
 	url        = flag.String("url", "http://127.0.0.1:7400", "a node of the selling site")
+	pool       = flag.String("pool", "show", "an existing pool with enough units")
 	rate       = flag.Int("rate", 1000, "holds per second")
 	seconds    = flag.Int("seconds", 10, "duration of the load")
 	durability = flag.String("durability", string(client.DurabilityRemote), "durability of the confirms")
@@ -40,12 +41,6 @@ func runBenchmark(ctx context.Context) error {
 		return err
 	}
 	defer escrow.Close()
-	pool := fmt.Sprint("durability-", time.Now().UnixNano())
-	if _, err := escrow.CreatePool(ctx, client.PoolRequest{Name: pool, Limit: 1 << 40}); err != nil {
-		return err
-	}
-	time.Sleep(time.Second) // The rights spread.
-
 	startedAt, waits := time.Now(), make([]time.Duration, *rate**seconds)
 	var calls errgroup.Group
 	var maxLagMillis int64
@@ -56,8 +51,8 @@ func runBenchmark(ctx context.Context) error {
 	for index := range waits {
 		time.Sleep(time.Until(startedAt.Add(time.Duration(index) * time.Second / time.Duration(*rate))))
 		calls.Go(func() error {
-			id := escrow.MakeID(fmt.Sprint(pool, "-", index))
-			if _, err := escrow.Grant(ctx, client.GrantRequest{ID: id, Pool: pool, Quantity: 1, TTL: time.Hour}); err != nil {
+			id := escrow.MakeID(fmt.Sprint(startedAt.UnixNano(), "-", index))
+			if _, err := escrow.Grant(ctx, client.GrantRequest{ID: id, Pool: *pool, Quantity: 1, TTL: time.Hour}); err != nil {
 				return err
 			}
 			heldAt := time.Now()
