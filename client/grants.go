@@ -43,7 +43,7 @@ const (
 type Durability string
 
 const (
-	// DurabilityLocal, the default, is two machines of the id's site.
+	// DurabilityLocal is the default: two machines of the id's site.
 	DurabilityLocal Durability = "local"
 	// DurabilityRemote adds one of another site, so the write survives the loss of its own. See ErrCopyUnreachable.
 	DurabilityRemote Durability = "remote"

@@ -112,6 +112,7 @@ func TestRemoteConfirmWaitsOneRoundTrip(t *testing.T) {
 		scenario.RunFor(drawExponential(scenario.random, 2*time.Millisecond))
 	}
 	scenario.WaitForResponses(confirms...)
+	scenario.require(scenario.err == nil, "a confirm has failed")
 	wait := getWaitQuantile(confirms, 0.99)
 	t.Logf("roundTrip=%v waitP50=%v waitP99=%v", roundTrip, getWaitQuantile(confirms, 0.5), wait)
 	scenario.require(len(selectCalls(confirms, protocol.CodeOK)) == len(confirms) && wait > roundTrip && wait <= roundTrip+15*time.Millisecond,
