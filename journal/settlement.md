@@ -27,6 +27,20 @@ A vouch no longer counts an empty disk, since a recovery now covers that case wi
 - A release without a response, imported in the file's order, could take the units of an acknowledged one.
 - A halted replica kept its node from creating a new incarnation of another shard.
 
+## Duration
+
+One run each, with 40 dev nodes in five sites on eight shared cores, 80 ms round trips and 130,000 pools. One site was recovered.
+
+| Outcomes in that site | Source | `recover` | `settle` |
+| --- | --- | --- | --- |
+| 130,000 | None; all were imported | 6.5 s | 14.3 s |
+| 130,000 | Its own disks, with `--force` | 3.4 s | 12.5 s |
+| 1,130,000 | The same | 4.6 s | 10.5 s |
+| 5,130,000 | The same | 17.4 s | 10.4 s |
+
 ## Left out
 
 An open or close has no place in the file, because its stamp is unknown to the shop. An imported call's event gets a new id, so a consumer that had read the lost one sees both.
+
+The home's claim of a raise without a response is imported only to cover a deficit. A cancel of that id can then succeed although the origin has applied the raise.
+The history check reports that in about 1 of 400 `loss` seeds. A fix must ask the origin for its decision during the import.
