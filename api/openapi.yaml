@@ -467,6 +467,8 @@ paths:
       operationId: bootstrap
       summary: Create the shards of a new cluster, or added ones (role admin)
       description: Repeat it until `complete` is true. It changes nothing in a cluster that has been bootstrapped.
+      parameters:
+        - {name: added_only, in: query, description: "Create no initial shard, even on empty directories.", schema: {type: boolean}}
       responses:
         "200":
           description: The progress so far.

@@ -11,10 +11,19 @@ const bootstrapInterval = 200 * time.Millisecond
 // Bootstrap creates new and added shards, and waits until they serve. It changes nothing in a cluster that has
 // them. With an error, it returns the last status that it read.
 func (client *Client) Bootstrap(ctx context.Context) (BootstrapStatus, error) {
+	return client.repeatBootstrap(ctx, "/v1/cluster/bootstrap")
+}
+
+// CreateAddedShards is Bootstrap for an existing cluster. It never creates an initial shard, even on empty directories.
+func (client *Client) CreateAddedShards(ctx context.Context) (BootstrapStatus, error) {
+	return client.repeatBootstrap(ctx, "/v1/cluster/bootstrap?added_only=true")
+}
+
+func (client *Client) repeatBootstrap(ctx context.Context, path string) (BootstrapStatus, error) {
 	var last BootstrapStatus
 	for {
 		var status BootstrapStatus
-		if _, err := client.executeCall(ctx, call{method: http.MethodPost, path: "/v1/cluster/bootstrap", output: &status}); err != nil {
+		if _, err := client.executeCall(ctx, call{method: http.MethodPost, path: path, output: &status}); err != nil {
 			return last, err
 		}
 		// After a failed attempt the call goes to other nodes, which may not have loaded an added shard yet.

@@ -95,7 +95,7 @@ func mayRecordCluster(recordPath, clusterID string) (bool, error) {
 	return recordedID == strings.TrimSpace(clusterID) || strings.TrimSpace(string(checksum)) != formatIDChecksum(recordedID), err
 }
 
-// createAddedShards asks for creations only while every initial shard serves, so that none of those can be created again.
+// createAddedShards asks for creations only while every initial shard serves, so that none is made on unmounted directories.
 // That delays nothing, because an added shard serves only once all older ones have registered it.
 func createAddedShards(ctx context.Context, remote *remote, cluster client.Cluster, recordPath string) (client.BootstrapStatus, error) {
 	isAdded := map[string]bool{}
@@ -115,7 +115,7 @@ func createAddedShards(ctx context.Context, remote *remote, cluster client.Clust
 			return status, nil
 		}
 		stepContext, cancel := context.WithTimeout(ctx, bootstrapStepTimeout)
-		status, err := remote.Bootstrap(stepContext)
+		status, err := remote.CreateAddedShards(stepContext)
 		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
 			return status, err
 		}

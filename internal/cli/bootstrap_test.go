@@ -4,11 +4,19 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/escrowd/escrowd/internal/testing/apitest"
 	"github.com/escrowd/escrowd/internal/testing/devcluster"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
@@ -121,4 +129,44 @@ func TestRecordedBootstrapCreatesOnlyAddedShards(t *testing.T) {
 	startInProcessNode(t, secondLine)
 	checkCommandLine(t, "cluster bootstrap", false, "Every shard has been created")
 	checkCommandLine(t, "grant create show 10 --id @fra/1:a", false, "granted")
+}
+
+// A request can wait in an intermediary until the nodes have rebooted on unmounted directories.
+func TestDelayedRequestOfARecordedBootstrapCreatesNoInitialShard(t *testing.T) {
+	longtest.SkipByDefault(t)
+	basePort, err := devcluster.FindFreePorts(4)
+	requireNoError(t, err)
+	firstLine := writeSingleNodeConfig(t, fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1))
+	secondLine := firstLine + " --node fra-1 --data-dir second"
+	nodeURL := &url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", basePort)}
+	t.Setenv("ESCROWD_URL", nodeURL.String())
+	stopFirst := startInProcessNode(t, firstLine)
+	checkCommandLine(t, "cluster bootstrap", false, "")
+	checkCommandLine(t, "node add --shard fra 127.0.0.1", false, "")
+	stopFirst()
+
+	var sentURI atomic.Pointer[string]
+	intermediary := httptest.NewServer(&httputil.ReverseProxy{ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(request *httputil.ProxyRequest) {
+		if request.SetURL(nodeURL); strings.HasSuffix(request.In.URL.Path, "/bootstrap") {
+			sentURI.Store(new(request.In.RequestURI))
+		}
+	}})
+	defer intermediary.Close()
+	stopFirst, stopSecond := startInProcessNode(t, firstLine), startInProcessNode(t, secondLine)
+	checkCommandLine(t, "cluster bootstrap --url "+intermediary.URL, false, "Every shard has been created")
+	stopFirst()
+	stopSecond()
+
+	startInProcessNode(t, firstLine+" --data-dir unmounted --watermark-dir "+t.TempDir())
+	startInProcessNode(t, secondLine+"-unmounted --watermark-dir "+t.TempDir())
+	checkCommandLine(t, "cluster bootstrap --timeout 2s", true, "no shard was created")
+	for index := range 10 { // The added node passes the request on to the initial one.
+		response, err := http.DefaultClient.Do(apitest.MakeRequest(t, fmt.Sprint("http://127.0.0.1:", basePort+index%2*2), "POST "+*sentURI.Load(), nil))
+		requireNoError(t, err)
+		if requireNoError(t, response.Body.Close()); response.StatusCode != http.StatusOK {
+			t.Fatalf("status=%d, expected 200", response.StatusCode)
+		}
+		time.Sleep(bootstrapPollInterval)
+	}
+	checkCommandLine(t, "pool create show 10 --timeout 2s", true, "")
 }

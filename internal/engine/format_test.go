@@ -54,7 +54,7 @@ func openSingleNode(t *testing.T, path string) (node *singleNode, closeNode func
 	if err != nil {
 		t.Fatal(err)
 	}
-	node.engine.GetReplicaManager().Bootstrap()
+	node.engine.GetReplicaManager().Bootstrap(false)
 	return node, func() {
 		node.executor.Drain()
 		_, _ = node.engine.GetReplicaManager().Close(), directory.Close()

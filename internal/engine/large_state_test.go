@@ -55,7 +55,7 @@ func startMeteredSite(t *testing.T) *meteredSite {
 	for id := range topology.NodeID(meteredNodeCount) {
 		site.startEmptyNode(id)
 	}
-	site.runUntil("the shards have been created", func() bool { return len(site.nodes[0].engine.GetReplicaManager().Bootstrap()) == 0 })
+	site.runUntil("the shards have been created", func() bool { return len(site.nodes[0].engine.GetReplicaManager().Bootstrap(false)) == 0 })
 	return site
 }
 

@@ -168,7 +168,7 @@ func (n *benchmarkNode) runLoop() {
 		}
 		now := time.Since(n.site.start)
 		if slices.ContainsFunc(n.manager.replicas, func(r *replica) bool { return r.phase == phasePolling }) {
-			n.manager.createShards()
+			n.manager.createShards(false)
 		}
 		_ = n.manager.Advance(now) // The next call returns the same error.
 		nextArrival := n.writeRecords(now)

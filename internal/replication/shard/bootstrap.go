@@ -13,10 +13,11 @@ import (
 // node that receives the command asks the others, and each acts on that one message: no permission outlasts it.
 
 // Bootstrap asks the nodes to create each shard of which nobody has a record. It returns the shards that are not yet
-// known to have been created, each with the reason. Call it repeatedly until there are none.
-func (m *ReplicaManager) Bootstrap() (problems map[topology.ShardID]string) {
+// known to have been created, each with the reason. Call it repeatedly until there are none. With isAddedOnly, no
+// initial shard is created.
+func (m *ReplicaManager) Bootstrap(isAddedOnly bool) (problems map[topology.ShardID]string) {
 	cluster := m.config.Cluster
-	m.recordCreationStates(m.createShards())
+	m.recordCreationStates(m.createShards(isAddedOnly))
 	problems = map[topology.ShardID]string{}
 	isSitePending := make([]bool, len(cluster.Sites))
 	for _, shard := range cluster.ListShards() {
@@ -30,7 +31,7 @@ func (m *ReplicaManager) Bootstrap() (problems map[topology.ShardID]string) {
 	}
 	for _, node := range cluster.ListNodes() { // An existing shard may have moved to any node of its site.
 		if isSitePending[node.GetSiteIndex()] && node != m.config.Node && !cluster.GetNode(node).IsRemoved() {
-			m.sendEnvelope(node, &envelope{Bootstrap: &bootstrapMessage{}})
+			m.sendEnvelope(node, &envelope{Bootstrap: &bootstrapMessage{IsAddedOnly: isAddedOnly}})
 		}
 	}
 	return problems
@@ -40,7 +41,7 @@ func (m *ReplicaManager) receiveBootstrapMessage(from topology.NodeID, message *
 	if message.IsResponse {
 		m.recordCreationStates(message.States)
 	} else {
-		m.sendEnvelope(from, &envelope{Bootstrap: &bootstrapMessage{IsResponse: true, States: m.createShards()}})
+		m.sendEnvelope(from, &envelope{Bootstrap: &bootstrapMessage{IsResponse: true, States: m.createShards(message.IsAddedOnly)}})
 	}
 }
 
@@ -52,9 +53,10 @@ func (m *ReplicaManager) recordCreationStates(states []creationState) {
 	}
 }
 
-func (m *ReplicaManager) createShards() (states []creationState) {
+func (m *ReplicaManager) createShards(isAddedOnly bool) (states []creationState) {
 	for _, r := range m.replicas {
-		if r.phase == phasePolling && r.canCreateShard() {
+		isRequested := !isAddedOnly || m.config.Cluster.GetShardMapVersion(r.shard) > 0
+		if isRequested && r.phase == phasePolling && r.canCreateShard() {
 			r.logger.Info("creating the shard")
 			r.adoptAnswers(r.findLongestLog(r.hasAnswered))
 		} else if r.role == raft.StatePreCandidate && r.hardState.Term == 0 {

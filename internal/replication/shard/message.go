@@ -164,8 +164,9 @@ type witnessMessage struct {
 
 // bootstrapMessage asks a node to create its shards, or is the response with the state of each.
 type bootstrapMessage struct {
-	IsResponse bool
-	States     []creationState
+	IsResponse  bool
+	States      []creationState
+	IsAddedOnly bool
 }
 
 type creationState struct {

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *bootstrapMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.IsResponse)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
 	for za0001 := range z.States {
@@ -27,6 +27,7 @@ func (z *bootstrapMessage) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.States[za0001].IsCreated)
 		o = msgp.AppendString(o, z.States[za0001].Problem)
 	}
+	o = msgp.AppendBool(o, z.IsAddedOnly)
 	return
 }
 
@@ -110,6 +111,14 @@ func (z *bootstrapMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsAddedOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAddedOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -128,6 +137,7 @@ func (z *bootstrapMessage) Msgsize() (s int) {
 	for za0001 := range z.States {
 		s += 1 + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.States[za0001].Problem)
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -493,16 +503,10 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Bootstrap == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendBool(o, z.Bootstrap.IsResponse)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Bootstrap.States)))
-		for za0001 := range z.Bootstrap.States {
-			// array header, size 3
-			o = append(o, 0x93)
-			o = msgp.AppendUint32(o, uint32(z.Bootstrap.States[za0001].Shard))
-			o = msgp.AppendBool(o, z.Bootstrap.States[za0001].IsCreated)
-			o = msgp.AppendString(o, z.Bootstrap.States[za0001].Problem)
+		o, err = z.Bootstrap.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bootstrap")
+			return
 		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.Shard))
@@ -514,10 +518,10 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsProven)
 	o = msgp.AppendInt(o, z.WitnessedNodeCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
-	for za0002 := range z.Runs {
-		o, err = z.Runs[za0002].MarshalMsg(o)
+	for za0001 := range z.Runs {
+		o, err = z.Runs[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0002)
+			err = msgp.WrapError(err, "Runs", za0001)
 			return
 		}
 	}
@@ -635,128 +639,47 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Bootstrap == nil {
 				z.Bootstrap = new(bootstrapMessage)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Bootstrap.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bootstrap")
 				return
 			}
-			for zb0002 > 0 {
-				z.Bootstrap.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Bootstrap", "IsResponse")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Bootstrap", "States")
-					return
-				}
-				if zb0003 > zdc5d9100limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Bootstrap.States) >= int(zb0003) {
-					z.Bootstrap.States = (z.Bootstrap.States)[:zb0003]
-				} else {
-					z.Bootstrap.States = make([]creationState, zb0003)
-				}
-				for za0001 := range z.Bootstrap.States {
-					var zb0004 uint32
-					zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Bootstrap", "States", za0001)
-						return
-					}
-					for zb0004 > 0 {
-						{
-							var zb0005 uint32
-							zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Bootstrap", "States", za0001, "Shard")
-								return
-							}
-							z.Bootstrap.States[za0001].Shard = topology.ShardID(zb0005)
-						}
-						if zb0004--; zb0004 == 0 {
-							break
-						}
-						z.Bootstrap.States[za0001].IsCreated, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Bootstrap", "States", za0001, "IsCreated")
-							return
-						}
-						if zb0004--; zb0004 == 0 {
-							break
-						}
-						z.Bootstrap.States[za0001].Problem, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Bootstrap", "States", za0001, "Problem")
-							return
-						}
-						if zb0004--; zb0004 == 0 {
-							break
-						}
-						for ; zb0004 > 0; zb0004-- {
-							bts, err = msgp.Skip(bts)
-							if err != nil {
-								err = msgp.WrapError(err)
-								return
-							}
-						}
-					}
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shard")
 				return
 			}
-			z.Shard = topology.ShardID(zb0006)
+			z.Shard = topology.ShardID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0007 uint64
-			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "From")
 				return
 			}
-			z.From = memberID(zb0007)
+			z.From = memberID(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0008 uint64
-			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "To")
 				return
 			}
-			z.To = memberID(zb0008)
+			z.To = memberID(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -801,25 +724,25 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Runs")
 			return
 		}
-		if zb0009 > zdc5d9100limitArrays {
+		if zb0005 > zdc5d9100limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Runs) >= int(zb0009) {
-			z.Runs = (z.Runs)[:zb0009]
+		if cap(z.Runs) >= int(zb0005) {
+			z.Runs = (z.Runs)[:zb0005]
 		} else {
-			z.Runs = make(runTable, zb0009)
+			z.Runs = make(runTable, zb0005)
 		}
-		for za0002 := range z.Runs {
-			bts, err = z.Runs[za0002].UnmarshalMsg(bts)
+		for za0001 := range z.Runs {
+			bts, err = z.Runs[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Runs", za0002)
+				err = msgp.WrapError(err, "Runs", za0001)
 				return
 			}
 		}
@@ -855,19 +778,19 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.PollRequest == nil {
 				z.PollRequest = new(pollRequest)
 			}
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PollRequest")
 				return
 			}
-			for zb0010 > 0 {
+			for zb0006 > 0 {
 				z.PollRequest.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "PollRequest", "Nonce")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
 				bts, err = z.PollRequest.Newest.UnmarshalMsg(bts)
@@ -875,10 +798,10 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "PollRequest", "Newest")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
-				for ; zb0010 > 0; zb0010-- {
+				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -989,14 +912,11 @@ func (z *envelope) Msgsize() (s int) {
 	if z.Bootstrap == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.BoolSize + msgp.ArrayHeaderSize
-		for za0001 := range z.Bootstrap.States {
-			s += 1 + msgp.Uint32Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Bootstrap.States[za0001].Problem)
-		}
+		s += z.Bootstrap.Msgsize()
 	}
 	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize
-	for za0002 := range z.Runs {
-		s += z.Runs[za0002].Msgsize()
+	for za0001 := range z.Runs {
+		s += z.Runs[za0001].Msgsize()
 	}
 	if z.Raft == nil {
 		s += msgp.NilSize

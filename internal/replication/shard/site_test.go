@@ -101,7 +101,7 @@ func (s *testSite) scheduleBootstrap() {
 		}
 		for _, node := range s.nodes {
 			if !node.isPaused {
-				node.runOnLoop(node.manager, func() { node.manager.createShards() })
+				node.runOnLoop(node.manager, func() { node.manager.createShards(false) })
 			}
 		}
 		s.schedule(10*time.Millisecond, runAttempt)

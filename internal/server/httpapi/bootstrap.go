@@ -5,8 +5,13 @@ import (
 )
 
 func (server *Server) handleBootstrap(exchange *Exchange) {
+	isAddedOnly, err := exchange.parseBooleanQuery("added_only")
+	if err != nil {
+		server.Reject(exchange, problemInvalidRequest, err.Error())
+		return
+	}
 	mapVersion := server.backend.GetStatus().ConfiguredMapVersion
-	problems, err := server.backend.Bootstrap()
+	problems, err := server.backend.Bootstrap(isAddedOnly)
 	if err != nil {
 		exchange.writeProblem(problemNotReady, err.Error())
 		return

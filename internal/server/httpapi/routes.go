@@ -65,7 +65,7 @@ var routes = compileRoutes([]Route{
 	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}/grants", Role: credentials.RoleRead, handle: (*Server).handleExport, QueryNames: []string{"state", "partial"}, isLargeRead: true, requiresChunks: true},
 	{Method: http.MethodGet, Pattern: linestream.Path, Role: credentials.RoleRead, handle: (*Server).handleStream},
 	{Method: http.MethodGet, Pattern: "/v1/cluster", Role: credentials.RoleRead, handle: (*Server).handleGetCluster},
-	{Method: http.MethodPost, Pattern: "/v1/cluster/bootstrap", Role: credentials.RoleAdmin, handle: (*Server).handleBootstrap},
+	{Method: http.MethodPost, Pattern: "/v1/cluster/bootstrap", Role: credentials.RoleAdmin, handle: (*Server).handleBootstrap, QueryNames: []string{"added_only"}},
 	{Method: http.MethodPost, Pattern: "/v1/cluster/finalize-upgrade", Role: credentials.RoleAdmin, handle: (*Server).handleFinalizeUpgrade, isLargeRead: true},
 	{Method: http.MethodGet, Pattern: "/v1/cluster/status", Role: credentials.RoleRead, handle: (*Server).handleGetClusterStatus, isLargeRead: true},
 	{Method: http.MethodPost, Pattern: "/v1/shards/{shard}/vouch", Role: credentials.RoleAdmin, handle: (*Server).handleVouch},

@@ -40,7 +40,7 @@ type Backend interface {
 	AdmitRequest() bool
 	GetStatus() protocol.NodeStatus
 	// Bootstrap takes one step toward creating a new cluster's shards, and returns the problems of those that remain.
-	Bootstrap() (problems map[topology.ShardID]string, err error)
+	Bootstrap(isAddedOnly bool) (problems map[topology.ShardID]string, err error)
 	// SurveyNodes returns the report of each node that responds, or nil if the event loop is blocked.
 	SurveyNodes() map[topology.NodeID]*protocol.NodeReport
 	// RaiseClusterVersion saves version, which the node's packets then spread.

@@ -201,7 +201,7 @@ func (backend *Backend) GetStatus() protocol.NodeStatus {
 func (*Backend) RaiseClusterVersion(protocol.Version) {}
 
 // Bootstrap reports that every shard exists.
-func (*Backend) Bootstrap() (map[topology.ShardID]string, error) {
+func (*Backend) Bootstrap(bool) (map[topology.ShardID]string, error) {
 	return map[topology.ShardID]string{}, nil
 }
 

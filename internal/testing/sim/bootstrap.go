@@ -31,6 +31,6 @@ func (simulator *Simulator) CreateShards() {
 // Bootstrap sends a node one request of `escrowd cluster bootstrap`, unless it is down or paused.
 func (simulator *Simulator) Bootstrap(id topology.NodeID) {
 	if process := simulator.nodes[id].process; process != nil && !process.isPaused {
-		process.enqueueCallback(func() { process.engine.GetReplicaManager().Bootstrap() })
+		process.enqueueCallback(func() { process.engine.GetReplicaManager().Bootstrap(false) })
 	}
 }
