@@ -133,7 +133,7 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 	if _, err = importer.createPools(remote, differingRows); !importer.allowsSimilarity {
 		err = errors.Join(err, poolcsv.CheckSimilarNames(newRows, existingNames))
 	}
-	return newRows, errors.Join(poolcsv.JoinErrors(conflicts), err)
+	return newRows, errors.Join(poolcsv.JoinErrors(conflicts), poolcsv.CheckReservedNames(newRows), err)
 }
 
 // makeRowConflict returns a refusal like that of the row's creation. problem continues a sentence about the name.

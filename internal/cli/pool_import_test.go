@@ -34,6 +34,7 @@ func TestImportChecksEveryRowFirstAndIsRepeatable(t *testing.T) {
 		{makeImport("c,1\nb,7"), exitRefused, "line 3: escrowd: pool_exists"},
 		{makeImport("c,1\nKo\u0308ln,10"), exitFailure, `from name="K\u00f6ln" of an existing pool`},
 		{makeImport("c,1\ngone,1"), exitRefused, "line 3: escrowd: pool_deleted"},
+		{makeImport("c,1\nshow/audit,1"), exitFailure, `no pool was created: line 3: name="show/audit" must not end`},
 		{"pool get c", exitNotFound, ""},
 		{makeImport("Ko\u0308ln,10") + " --allow-similar-names", 0, "CREATED EXISTING 1 0"},
 	})

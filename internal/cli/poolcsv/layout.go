@@ -8,7 +8,10 @@ import (
 	"strings"
 )
 
-const maxTitleRows = 50
+const (
+	maxTitleRows = 50
+	monthPattern = `(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)\b`
+)
 
 // Normalized names of the columns that are read.
 const (
@@ -22,9 +25,10 @@ var (
 	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn}
 
 	numberLikePattern = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
-	timeLikePattern   = regexp.MustCompile(`\d:\d\d|\d[-/.]\d\d?[-/.]\d`)
-	zoneLikePattern   = regexp.MustCompile(`^(Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/|^(UTC|GMT|[ECMP][SD]T|[CEW]ES?T|BST)\b`)
-	zoneColumnPattern = regexp.MustCompile(`^tz|timezone|utc`)
+	timeLikePattern   = regexp.MustCompile(`(?i)\d:\d\d|\d[-/.]\d\d?[-/.]\d|\d ?[ap]m\b|\d[-. ]*` + monthPattern + `|\b` + monthPattern + `[-. ]+\d`)
+	zoneLikePattern   = regexp.MustCompile(`^(Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/|^(UTC|GMT|[ECMP]T|([A-Z]|A[CEKW]|NZ)[SD]T|[CEW]ES?T)\b|^[+-]\d\d?:\d\d$`)
+	zoneColumnPattern = regexp.MustCompile(`^tz|timezone|^zone$|utc|gmt|offset`)
+	timeColumnPattern = regexp.MustCompile(`open|onsale|sales?start`)
 )
 
 // tableReader checks that each line and cell of a file has one reading.
@@ -136,7 +140,7 @@ func (reader *tableReader) checkIgnoredCells(cells []string) error {
 	for index, cell := range cells {
 		switch column := reader.columns[index]; {
 		case cell == "" || !isIgnored(column):
-		case lacksTime && (timeLikePattern.MatchString(cell) || strings.Contains(column, "open")):
+		case lacksTime && (timeLikePattern.MatchString(cell) || timeColumnPattern.MatchString(column)):
 			return fmt.Errorf("column=%.80q with value=%.80q may be an opening time: rename it to opens_at, or add an empty opens_at column", reader.header[index], cell)
 		case lacksZone && (zoneLikePattern.MatchString(cell) || zoneColumnPattern.MatchString(column)):
 			return fmt.Errorf("column=%.80q with value=%.80q may be a time zone: rename it to time_zone, or add an empty time_zone column", reader.header[index], cell)

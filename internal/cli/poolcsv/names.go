@@ -20,12 +20,22 @@ func checkName(name string) error {
 		return fmt.Errorf(`name=%.80q is not UTF-8: save the file as "CSV UTF-8"`, name)
 	case !pathname.IsSafe(name):
 		return fmt.Errorf(`name=%.80q must not have a segment "." or "..", nor begin or end with a slash or a backslash`, name)
-	case pathname.IsReservedPoolName(name):
-		return fmt.Errorf("name=%.80q must not end in a slash or a backslash and one of %s", name, strings.Join(pathname.PoolRouteSegments, ", "))
 	case totalNamePattern.MatchString(name):
 		return fmt.Errorf("name=%q looks like a row of totals: remove the row", name)
 	}
 	return pathname.Validate("name", name)
+}
+
+// CheckReservedNames reports each name that only an existing pool may have.
+func CheckReservedNames(newRows []Row) error {
+	var errs []error
+	for _, row := range newRows {
+		if pathname.IsReservedPoolName(row.Name) {
+			errs = append(errs, fmt.Errorf("line %d: name=%.80q must not end in a slash or a backslash and one of %s",
+				row.Line, row.Name, strings.Join(pathname.PoolRouteSegments, ", ")))
+		}
+	}
+	return JoinErrors(errs)
 }
 
 // isPadding selects what is trimmed from a cell. Other invisible characters can be part of an emoji or a word.

@@ -218,3 +218,23 @@ func FuzzReadTable(f *testing.F) {
 		}
 	})
 }
+
+// An earlier release may have created the pool.
+func TestReservedNameIsInvalidOnlyInANewRow(t *testing.T) {
+	table, err := ReadTable(strings.NewReader("name,limit\nshow/audit,1\n"), Options{})
+	if newRowErr := CheckReservedNames(table.Rows); err != nil || newRowErr == nil {
+		t.Errorf("err=%v newRowErr=%v, expected only the second", err, newRowErr)
+	}
+}
+
+func TestIgnoredColumnCannotOpenASaleEarly(t *testing.T) {
+	for _, text := range []string{
+		"opens_at,zone\na,1,2027-03-01 10:00,Eastern", "opens_at,offset\na,1,2027-03-01 10:00,-5",
+		"opens_at,region\na,1,2027-03-01 10:00,JST", "opens_at,region\na,1,2027-03-01 10:00,ET", "opens_at,region\na,1,2027-03-01 10:00,-05:00",
+		"on_sale\na,1,tomorrow", "start\na,1,Friday 10am", "start\na,1,1 March 2027", "start\na,1,Mar 1",
+	} {
+		if _, err := ReadTable(strings.NewReader("name,limit,"+text), Options{Location: time.UTC}); err == nil || !strings.Contains(err.Error(), "rename it to") {
+			t.Errorf("text=%q: err=%v, expected the advice to rename the column", text, err)
+		}
+	}
+}
