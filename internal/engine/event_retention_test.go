@@ -67,3 +67,30 @@ func TestEventsOfADeletedPoolLastForTheRetention(t *testing.T) {
 	node.advanceTime(retention * 4 / 10)
 	expectEvents(0, "purged first", "purged second")
 }
+
+// A reader that has passed the deletion in time gets no purged event, so no event of the pool may follow it.
+func TestCartHasNoEventInAPoolAfterItsDeletion(t *testing.T) {
+	const retention = time.Minute
+	node, closeNode := openSingleNode(t, t.TempDir())
+	defer closeNode()
+	node.engine.config.Cluster.EventRetention = retention
+	items := []protocol.Item{{Pool: "deleted", Quantity: 1}, {Pool: "kept", Quantity: 1}}
+	for _, item := range items {
+		node.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: item.Pool, Quantity: 3})
+	}
+	for _, id := range []string{"released", "cancelled", "expired"} {
+		node.execute(protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: "deleted", TTLMillis: 5000, Cart: &protocol.Cart{Items: items}})
+	}
+	node.execute(protocol.Request{Operation: protocol.OperationDeletePool, Pool: "deleted", Query: &protocol.Query{Force: true}})
+	node.advanceTime(time.Second)
+	_, position := node.readEvents(0)
+	node.execute(protocol.Request{Operation: protocol.OperationRelease, ID: "released"})
+	node.execute(protocol.Request{Operation: protocol.OperationCancel, ID: "cancelled"})
+	for _, delay := range []time.Duration{retention / 2, retention} {
+		node.advanceTime(delay)
+		expected := []string{"released kept", "cancelled kept", "expired kept"}
+		if actual, _ := node.readEvents(position); !slices.Equal(actual, expected) {
+			t.Errorf("delay=%v: events=%q, expected %q", delay, actual, expected)
+		}
+	}
+}

@@ -45,9 +45,12 @@ type change struct {
 	units int64
 }
 
-func (c *change) getUnits(pool string, remainingUnits int64) int64 {
+// getEventUnits is 0 for a deleted pool, because nothing would tell a reader that has passed the purge of a missed event.
+func (ledger *Ledger) getEventUnits(c *change, pool string, remainingUnits int64) int64 {
 	switch {
-	case c.pool == "" && c.eventType != protocol.EventNone:
+	case c.eventType == protocol.EventNone || ledger.isPoolDeleted([]byte(pool)):
+		return 0
+	case c.pool == "":
 		return remainingUnits
 	case c.pool == pool:
 		return c.units
@@ -57,8 +60,8 @@ func (c *change) getUnits(pool string, remainingUnits int64) int64 {
 }
 
 // appendHeader appends the header of a record that lives as long as owner does.
-func appendHeader(buffer []byte, timeMillis int64, owner *Record, cause *change) []byte {
-	buffer = binary.LittleEndian.AppendUint64(append(buffer, headerMarker), uint64(max(timeMillis, 0)))
+func (ledger *Ledger) appendHeader(buffer []byte, owner *Record, cause *change) []byte {
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, headerMarker), uint64(max(ledger.wallMillis, 0)))
 	typeAndCount := buffer[len(buffer)-2:]
 	typeAndCount[0], typeAndCount[1] = byte(cause.eventType), byte(len(owner.Items))
 	// The steps of a raise run on two shards, which learn of a deletion at different times.
@@ -67,11 +70,11 @@ func appendHeader(buffer []byte, timeMillis int64, owner *Record, cause *change)
 	}
 	if len(owner.Items) == 0 && owner.Pool != "" {
 		typeAndCount[1] = 1
-		buffer = appendHeaderPool(buffer, owner.Pool, cause.getUnits(owner.Pool, owner.Remaining))
+		buffer = appendHeaderPool(buffer, owner.Pool, ledger.getEventUnits(cause, owner.Pool, owner.Remaining))
 	}
 	for index := range owner.Items {
 		item := &owner.Items[index]
-		buffer = appendHeaderPool(buffer, item.Pool, cause.getUnits(item.Pool, item.Remaining))
+		buffer = appendHeaderPool(buffer, item.Pool, ledger.getEventUnits(cause, item.Pool, item.Remaining))
 	}
 	if cause.eventType == protocol.EventNone {
 		return buffer

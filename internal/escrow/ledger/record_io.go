@@ -37,7 +37,7 @@ func (ledger *Ledger) PutRecord(id string, record *Record) { ledger.putChange(id
 
 // putChange saves a record, and with it the event that changed it.
 func (ledger *Ledger) putChange(id string, record *Record, cause change) {
-	header, pool, items := appendHeader(ledger.recordBuffer[:0], ledger.wallMillis, record, &cause), record.Pool, record.Items
+	header, pool, items := ledger.appendHeader(ledger.recordBuffer[:0], record, &cause), record.Pool, record.Items
 	if len(record.Items) == 0 {
 		record.Pool = "" // The header has it.
 	} else {
@@ -60,7 +60,7 @@ func (ledger *Ledger) omitPoolNames(items []Item) []Item {
 
 // putDependentRecord saves a record that lives as long as owner does.
 func (ledger *Ledger) putDependentRecord(key string, owner *Record, cause change, body []byte) {
-	ledger.recordBuffer = append(appendHeader(ledger.recordBuffer[:0], ledger.wallMillis, owner, &cause), body...)
+	ledger.recordBuffer = append(ledger.appendHeader(ledger.recordBuffer[:0], owner, &cause), body...)
 	ledger.store.PutRecord(key, ledger.recordBuffer)
 }
 
