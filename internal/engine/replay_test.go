@@ -29,17 +29,19 @@ func TestRepeatedFinalResponseIsAnIdenticalReplay(t *testing.T) {
 		}), 2, 5).Draw(t, "requests")
 		originals := map[protocol.Request]protocol.Response{}
 		for _, request := range append(requests, requests...) {
-			if rapid.Bool().Draw(t, "expires") {
+			isExpiryDue := rapid.Bool().Draw(t, "expires")
+			if isExpiryDue {
 				node.now = Time{Monotonic: node.now.Monotonic + time.Second, WallMillis: node.now.WallMillis + hold.TTLMillis}
-			}
-			if request == hold { // Unlike a read, a replayed grant does not wait for an expiry that is due.
-				node.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: id})
 			}
 			response := node.execute(request)
 			expected, isRepeat := originals[request]
 			expected.Replayed = true
 			if isRepeat && (request.Operation == protocol.OperationConfirm || request == hold && response.Code == protocol.CodeOK) {
 				expected.GrantState = node.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: request.ID}).Grant.State
+				// Unlike a read, a replayed grant does not wait for an expiry that is due.
+				if request == hold && isExpiryDue && expected.GrantState == protocol.StateExpired && response.GrantState == protocol.StateHeld {
+					expected.GrantState = protocol.StateHeld
+				}
 			}
 			switch {
 			case isRepeat && response != expected:

@@ -34,6 +34,9 @@ type pacer struct {
 // SetMachineIdle says whether the machine has CPU to spare. Pacing would then only add to the waits.
 func (m *ReplicaManager) SetMachineIdle(isIdle bool) { m.log.pacer.isMachineIdle = isIdle }
 
+// IsMachineIdle reports whether SetMachineIdle has turned pacing off.
+func (m *ReplicaManager) IsMachineIdle() bool { return m.log.pacer.isMachineIdle }
+
 func (p *pacer) getInterval() time.Duration {
 	interval := queueingGain * (p.meanLatency - p.minLatency)
 	if interval < minFlushInterval || p.isMachineIdle {

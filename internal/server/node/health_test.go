@@ -19,7 +19,7 @@ import (
 )
 
 // startTestNode runs one node of site b, whose peers are all down, and its HTTP server. The node at index 3 is a spare.
-func startTestNode(t *testing.T, nodeIndex int) (node *Node, baseURL string, stopLoop func()) {
+func startTestNode(t *testing.T, nodeIndex int, preparations ...func(*Node)) (node *Node, baseURL string, stopLoop func()) {
 	cluster, logger := apitest.NewCluster(3, "a", "b"), slog.New(slog.DiscardHandler)
 	cluster.Sites[1].Nodes = append(cluster.Sites[1].Nodes, topology.Node{Name: "b-3", Host: "b-3"})
 	listener := apitest.Listen(t, &cluster.Sites[1].Nodes[nodeIndex])
@@ -29,6 +29,9 @@ func startTestNode(t *testing.T, nodeIndex int) (node *Node, baseURL string, sto
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+	for _, prepareNode := range preparations {
+		prepareNode(node)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup

@@ -36,7 +36,7 @@ func (node *Node) reportMachineLoad() {
 	defer ticker.Stop()
 	var previousBusy, previousIdle float64
 	for {
-		busy, idle, err := readCPUSeconds()
+		busy, idle, err := node.readCPUSeconds()
 		if err != nil {
 			return
 		}

@@ -62,6 +62,8 @@ type Node struct {
 	// openedEngine is engine, for its methods that are safe for concurrent use.
 	openedEngine atomic.Pointer[engine.Engine]
 	diskSpace    atomic.Pointer[protocol.DiskSpace]
+	// readCPUSeconds is replaced by tests.
+	readCPUSeconds func() (busySeconds, idleSeconds float64, err error)
 
 	pendingRequestCount atomic.Int64
 	admissionLimit      atomic.Int64
@@ -83,7 +85,7 @@ type Node struct {
 
 // Open locks and replays the data directory. The caller must then call Run.
 func Open(config Config) (*Node, error) {
-	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{})}
+	node := &Node{config: config, startedAt: time.Now(), stopped: make(chan struct{}), readCPUSeconds: readCPUSeconds}
 	node.timer.expire = node.requestIteration
 	node.stallNotices, node.querySlots = newStallNotices(), make(chan struct{}, maxQueuedQueries)
 	node.cluster.Store(config.Cluster)

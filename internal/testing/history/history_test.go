@@ -108,6 +108,10 @@ func TestCheck(t *testing.T) {
 
 		{name: "granted after its conflict", calls: []Call{rejectedRaise, makeGrant(1, 8, 5, 6, ResultIDConflict), granted}, expected: OneOutcome},
 		{name: "granted after pool_not_found", calls: []Call{makeGrant(1, 8, -9, 0, ResultNoResponse), makeGrant(1, 8, -5, -4, ResultPoolNotFound), makeRead(StateConfirmed, 8, 50)}, expected: NothingLost},
+		{name: "first pool_not_found of a close after the creation", calls: []Call{
+			{Operation: OperationClose, ReleaseID: 1, Start: -9, End: -8, Result: ResultNoResponse},
+			{Operation: OperationClose, ReleaseID: 1, Start: 30, End: 40, Result: ResultPoolNotFound},
+		}, expected: NothingLost},
 		{name: "replay of pool_not_found", calls: []Call{makeGrant(1, 8, -5, -4, ResultPoolNotFound), replayedAbsence}},
 		{name: "replay of pool_not_found without an original", calls: []Call{replayedAbsence}, expected: NothingLost},
 		{name: "other parameters after pool_not_found", calls: []Call{makeGrant(1, 7, -5, -4, ResultPoolNotFound), granted}},

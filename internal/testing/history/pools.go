@@ -109,7 +109,9 @@ func (checker *poolChecker) checkExistence() {
 		start, end := checker.options.roundDown(call.Start), checker.options.roundUp(call.End)
 		mayBeDeleted := end > checker.deleteSentAt
 		if call.Result == ResultPoolNotFound && !mayBeDeleted && isSaleCall(&call) {
-			start = checker.options.roundDown(checker.checkRefusedSaleCall(&call))
+			if firstStart := checker.checkRefusedSaleCall(&call); call.Replayed {
+				start = checker.options.roundDown(firstStart)
+			}
 		}
 		switch {
 		case call.Result == ResultGrantNotFound && !mayBeDeleted,

@@ -106,6 +106,7 @@ func TestDeletionFreesOnlyItsOwnRecords(t *testing.T) {
 	// The ids are unused at once, before any replica has compacted.
 	scenario.expectCode(protocol.CodeGrantNotFound, 0, makeRelease(deletedIDs[0], "part", 1))
 	scenario.expectCode(protocol.CodePoolNotFound, 0, makeHold(deletedIDs[0], 2, 24*time.Hour))
+	scenario.expectCode(protocol.CodeCancelled, 0, makeCart(deletedIDs[0], 0, 2, keptPool)) // The refused release has closed it.
 	grantKept(deletedIDs[1])
 	release := scenario.expectCode(protocol.CodeOK, 0, makeRelease(deletedIDs[1], "part", 1))
 	scenario.require(!release.Response.Replayed, "%v, expected a new release", release)
@@ -114,7 +115,7 @@ func TestDeletionFreesOnlyItsOwnRecords(t *testing.T) {
 	scenario.Heal()
 	scenario.RunFor(2 * progressDelay)
 	scenario.waitForCompaction()
-	const releaseRecordCount, refusalRecordCount, deletionRecordCount, purgeRecordCount = 2, 2 * 2, 1, 3
+	const releaseRecordCount, refusalRecordCount, deletionRecordCount, purgeRecordCount = 2, 2*2 + 1, 1, 3
 	expected := int64(3 * (len(keptIDs) + releaseRecordCount + refusalRecordCount + deletionRecordCount + purgeRecordCount))
 	scenario.require(scenario.countRecords() == expected, "recordCount=%d, expected %d", scenario.countRecords(), expected)
 	for _, id := range scenario.GetCluster().ListShards() {

@@ -162,6 +162,9 @@ func TestEachPlantedDefectIsReported(t *testing.T) {
 		{Lifecycle, "expected remaining=0", insertCall(60, makeRequest(record.Cancel, "sale"), 200, saleBody)},
 		{Lifecycle, "exceed quantity=6", insertCall(8, releaseFive, 200, `{"released":5,"remaining":1}`)},
 		{Lifecycle, "release was refused", insertCall(5, releaseFive, 422, `{"code":"release_exceeds_grant"}`)},
+		{Lifecycle, "cancelled without a request", combineMutations(func(calls fixture) {
+			calls.addCall("undecided confirm", 60, makeRequest(record.Confirm, "sale"), 503, `{"code":"unavailable","reason":"timeout"}`)
+		}, insertCall(61, makeRequest(record.Confirm, "sale"), 409, `{"code":"cancelled"}`))},
 		{Lifecycle, "confirmed without a request", replaceInBody("read held", `"held"`, `"confirmed"`)},
 		{Expiry, "without ttl_ms", replaceInBody("read sale", "confirmed", "held")},
 		{Expiry, "does not match ttl", replaceInBody("hold", "14Z", "12Z")},

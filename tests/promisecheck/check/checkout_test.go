@@ -143,6 +143,7 @@ func TestEachPlantedDeletionDefectIsReported(t *testing.T) {
 		{Deletion, "responds after its deletion", insertCall(41, makePoolRequest(record.CreatePool, "q"), 201, `{}`)},
 		{TrueSoldOut, "unallocated>=1", insertCall(40.25, grant, 409, soldOutBody)},
 		{Deletion, "a new cart", insertCall(41, makeCart("late", 0), 201, formatCart("", 0, ""))},
+		{Feed, "purged before its deletion", moveCall("feed", 20)},
 		{Feed, "neither a purged event", combineMutations(setFeed("feed", checkoutEvents[0], checkoutEvents[2], checkoutEvents[4]),
 			insertCall(20, record.Request{Operation: record.Grant, GrantID: "@fra:a", Pool: "q", Quantity: 1}, 201, `{"outcome":"granted"}`))},
 		{Feed, "belongs to no request", replaceInBody("feed", `"q"`, `"p"`)},

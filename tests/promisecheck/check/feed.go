@@ -111,6 +111,8 @@ func (checker *checker) collectConsumers() map[string]*consumer {
 			eventsByID[event.EventID], consumer.isReceived[event.EventID] = event, true
 			if pool := checker.pools[event.Pool]; pool != nil && pool.isLive() {
 				consumer.events.addEvent(event)
+			} else if pool != nil && event.Type == "purged" && read.End < pool.deletionStart {
+				checker.addViolation(Feed, "pool=%s was purged before its deletion: %v", pool.name, read)
 			} else if event.Type == "granted" || event.Type == "held" || event.Type == "purged" {
 				consumer.deletedGrants[poolGrant{event.Pool, event.GrantID}] = true
 			}

@@ -52,7 +52,7 @@ func (checker *checker) checkLifecycle(grant *grantHistory) {
 func (grant *grantHistory) canBeCancelledAt(instant record.Time) bool {
 	return grant.calls.findFirst(func(call *call) bool {
 		isCancel := call.Operation == record.Cancel || call.Operation == record.CancelIfHeld
-		isEdit := !call.Operation.IsRead() && call.Operation != record.Grant
-		return call.Start <= instant && (isCancel || isEdit && (!call.IsDecided() || call.body.Code == "grant_not_found"))
+		canCloseID := grant.firstGranted == nil && !call.Operation.IsRead() && call.Operation != record.Grant
+		return call.Start <= instant && (isCancel || canCloseID && (!call.IsDecided() || call.body.Code == "grant_not_found"))
 	}) != nil
 }
