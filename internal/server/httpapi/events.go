@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/api"
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/eventfeed"
 )
@@ -28,6 +29,9 @@ func (server *Server) handleEvents(exchange *Exchange) {
 	page, err := server.feed.ReadPage(query, exchange.http.Done())
 	if !isAdmitted { // A consumer would repeat an empty page at once.
 		server.rejectExcessRead(exchange)
+		return
+	}
+	if !server.authorize(exchange, credentials.RoleRead) { // The token may have been revoked during the wait.
 		return
 	}
 	cluster := server.backend.GetCluster()

@@ -6,9 +6,11 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
@@ -88,6 +90,20 @@ func TestUnreadEventPageKeepsItsSlot(t *testing.T) {
 	fixture.sendCall("GET /v1/events?site=nyc", "").assertContains(t, 503, `"reason":"overloaded"`)
 	connection.Close()
 	waitUntil(t, "a page is admitted again", func() bool { return fixture.sendCall("GET /v1/events?site=nyc", "").status == http.StatusOK })
+}
+
+func TestTokenRevokedDuringALongPollGetsNoEvents(t *testing.T) {
+	created := apitest.CreateCredentials(t)
+	revokeTokens := sync.OnceValue(created.RevokeTokens)
+	fixture := startConfiguredFixture(t, func(request protocol.Request) protocol.Response {
+		if err := revokeTokens(); err != nil {
+			t.Error(err)
+		}
+		return respondWithSuccess(request)
+	}, Config{Logger: slog.New(slog.DiscardHandler), Credentials: created.Store})
+	fixture.baseURL, fixture.client.Transport.(*http.Transport).TLSClientConfig = "https://"+fixture.address, created.TLS
+	header := "Authorization: Bearer " + created.ReadToken(t, credentials.RoleRead)
+	fixture.sendCall("GET /v1/events?wait_ms=60000", "", header).assertContains(t, 401, "unauthorized")
 }
 
 func requireStatusLine(t *testing.T, connection net.Conn, expectedPrefix string) {
