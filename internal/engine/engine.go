@@ -170,7 +170,7 @@ func (engine *Engine) execute(shard topology.ShardID, caller allocator.Caller, r
 	case request.Operation == protocol.OperationReadSite:
 		engine.config.ReadSite(*request, engine.makeResponder(shard, caller))
 	case request.Operation == protocol.OperationReadEvents:
-		engine.readEvents(leader.leadership, request.Query, engine.makeResponder(shard, caller))
+		engine.readEvents(leader, caller, request.Query)
 	case request.Operation == protocol.OperationVerifyRaise:
 		verifyRaise(leader.leadership, request, engine.makeResponder(shard, caller))
 	default:

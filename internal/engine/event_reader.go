@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/allocator"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
@@ -19,9 +20,11 @@ const (
 )
 
 // readEvents executes OperationReadEvents. The records are read and converted off the event loop.
-func (engine *Engine) readEvents(leadership *shard.Leadership, query *protocol.Query, respond func(*protocol.Response)) {
+func (engine *Engine) readEvents(leader *leader, caller allocator.Caller, query *protocol.Query) {
+	leadership := leader.leadership
+	respond := engine.makeResponder(leadership.GetShard(), caller)
 	offset, length := ledger.GetEventOffset(query.Position), leadership.GetRecordLength()
-	mapVersion := engine.findLeader(leadership.GetShard()).GetMapVersion()
+	mapVersion := leader.GetMapVersion()
 	respondWithPage := func(page *protocol.EventPage, err error) {
 		if err != nil {
 			respond(&protocol.Response{Code: getReadFailureCode(err)})
@@ -54,6 +57,13 @@ func (engine *Engine) readEvents(leadership *shard.Leadership, query *protocol.Q
 				return err
 			}, func(err error) {
 				engine.eventScanCount--
+				if collector.HasPassedPurge() { // A successor may have freed the pool, and skipped its events for this reader.
+					if engine.findLeader(leadership.GetShard()) != leader {
+						respond(nil)
+						return
+					}
+					respond = func(response *protocol.Response) { leader.RespondAfterCommit(caller, response) }
+				}
 				respondWithPage(page, err)
 			})
 		}

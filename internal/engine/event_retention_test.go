@@ -94,3 +94,24 @@ func TestCartHasNoEventInAPoolAfterItsDeletion(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartJustAfterADeletionKeepsItsRetention(t *testing.T) {
+	const retention = time.Minute
+	path := t.TempDir()
+	node, closeNode := openSingleNode(t, path)
+	node.engine.config.Cluster.EventRetention = retention
+	node.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: "show", Quantity: 1})
+	node.advanceTime(retention * 3 / 4)
+	node.execute(protocol.Request{Operation: protocol.OperationDeletePool, Pool: "show", Query: &protocol.Query{Force: true}})
+	closeNode()
+
+	node, closeNode = openSingleNode(t, path)
+	defer closeNode()
+	node.engine.config.Cluster.EventRetention = retention
+	for _, expected := range [][]string{nil, {"purged show"}} {
+		node.advanceTime(retention * 3 / 4)
+		if actual, _ := node.readEvents(0); !slices.Equal(actual, expected) {
+			t.Errorf("events=%q, expected %q", actual, expected)
+		}
+	}
+}

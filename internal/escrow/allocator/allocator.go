@@ -214,3 +214,8 @@ func (allocator *Allocator) advanceLivePool(pool *pool) time.Duration {
 func (allocator *Allocator) GetFreeUnits(pool string) int64 {
 	return allocator.ledger.GetPool(pool).GetFree()
 }
+
+// RespondAfterCommit sends response once a commit has proved that this leader had no successor.
+func (allocator *Allocator) RespondAfterCommit(caller Caller, response *protocol.Response) {
+	allocator.outbox.addResponse(caller, response)
+}

@@ -35,6 +35,7 @@ type EventCollector struct {
 	lookupKeys      []string
 	// incompleteIndexes lists the events that need the records of lookupKeys.
 	incompleteIndexes []int
+	hasPassedPurge    bool
 	err               error
 }
 
@@ -60,6 +61,8 @@ func (c *EventCollector) AddRecord(stored recordlog.Record) bool {
 			if pool := c.freed.findPool(name); units != 0 && !pool.isFreed || event.Type == protocol.EventPurged && pool.isFreed {
 				event.Pool, event.Quantity = pool.name, units
 				c.addEvent(&event)
+			} else if event.Type == protocol.EventPurged {
+				c.hasPassedPurge = true
 			}
 			event.Position++
 		}
@@ -78,6 +81,9 @@ func (c *EventCollector) addEvent(event *protocol.Event) (isAdded bool) {
 	}
 	return false
 }
+
+// HasPassedPurge reports whether the page omits a purged event, which is right only if the rows were current.
+func (c *EventCollector) HasPassedPurge() bool { return c.hasPassedPurge }
 
 // ListLookupKeys returns the keys whose records BuildPage needs.
 func (c *EventCollector) ListLookupKeys() []string { return c.lookupKeys }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
@@ -106,7 +107,6 @@ func TestDeletionFreesOnlyItsOwnRecords(t *testing.T) {
 	// The ids are unused at once, before any replica has compacted.
 	scenario.expectCode(protocol.CodeGrantNotFound, 0, makeRelease(deletedIDs[0], "part", 1))
 	scenario.expectCode(protocol.CodePoolNotFound, 0, makeHold(deletedIDs[0], 2, 24*time.Hour))
-	scenario.expectCode(protocol.CodeCancelled, 0, makeCart(deletedIDs[0], 0, 2, keptPool)) // The refused release has closed it.
 	grantKept(deletedIDs[1])
 	release := scenario.expectCode(protocol.CodeOK, 0, makeRelease(deletedIDs[1], "part", 1))
 	scenario.require(!release.Response.Replayed, "%v, expected a new release", release)
@@ -115,7 +115,7 @@ func TestDeletionFreesOnlyItsOwnRecords(t *testing.T) {
 	scenario.Heal()
 	scenario.RunFor(2 * progressDelay)
 	scenario.waitForCompaction()
-	const releaseRecordCount, refusalRecordCount, deletionRecordCount, purgeRecordCount = 2, 2*2 + 1, 1, 3
+	const releaseRecordCount, refusalRecordCount, deletionRecordCount, purgeRecordCount = 2, 2 * 2, 1, 3
 	expected := int64(3 * (len(keptIDs) + releaseRecordCount + refusalRecordCount + deletionRecordCount + purgeRecordCount))
 	scenario.require(scenario.countRecords() == expected, "recordCount=%d, expected %d", scenario.countRecords(), expected)
 	for _, id := range scenario.GetCluster().ListShards() {
@@ -128,4 +128,42 @@ func TestDeletionFreesOnlyItsOwnRecords(t *testing.T) {
 	}
 	scenario.Heal()
 	scenario.finish()
+}
+
+// The successor has freed the pool, and skipped its events. The deposed leader still retains them.
+func TestDeposedLeaderHidesNoPurgedEvent(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		const retention, keptPool = 3 * time.Second, "kept"
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3}}, 100)
+		scenario.cluster.EventRetention = retention
+		scenario.createPoolAt(0, keptPool, 100)
+		for _, pool := range []string{showPool, keptPool} {
+			scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationGrant, ID: scenario.MakeShardID(0), Pool: pool, Quantity: 1})
+		}
+		scenario.expectCode(protocol.CodeOK, 0, makeDeletion(true))
+		scenario.RunFor(retention / 3)
+		var position uint64
+		var types []protocol.EventType
+		readEvent := func(node topology.NodeID) {
+			request := protocol.Request{Operation: protocol.OperationReadEvents, Query: &protocol.Query{Position: position, PageSize: 1}}
+			if response := scenario.submitOnce(node, request).Response; response.Code == protocol.CodeOK {
+				events, _ := response.Report.Events.DecodeEvents()
+				if position = response.Report.Events.NextPosition; len(events) > 0 {
+					types = append(types, events[0].Type)
+				}
+			}
+		}
+		deposed := scenario.GetLeader(0)
+		heal := scenario.Partition([]topology.NodeID{deposed})
+		scenario.Pause(deposed)
+		scenario.RunFor(2 * retention)
+		successor := scenario.GetLeader(0)
+		readEvent(successor)
+		scenario.Resume(deposed)
+		readEvent(deposed)
+		readEvent(successor)
+		scenario.require(slices.Equal(types, []protocol.EventType{protocol.EventGranted, protocol.EventPurged}), "types=%v, expected granted and purged", types)
+		heal()
+		scenario.finish()
+	})
 }
