@@ -106,3 +106,24 @@ One test had gone without a reason, `TestReadCPUSecondsParsesProcStat`, and is r
 | Three of package `recovery` | Site tests cover their cases. Its other five moved to `poll_test.go` |
 
 A model went through the names of the other missing product functions. Nearly all belong to the split, the omitted mechanisms, the fence or the former priority order, and the rest were renamed.
+
+## Review
+
+These findings are model-labelled, by a model that wrote none of the merge. Each fault was reproduced before its fix.
+
+| Fault | Fix | Test |
+| --- | --- | --- |
+| Only the command enforced conflict 14, so its delayed request created the initial shards again on unmounted directories | The request says `added_only`, and every node obeys it | `TestDelayedRequestOfARecordedBootstrapCreatesNoInitialShard` |
+| A new leader skipped a freed pool's events, and the deposed one then hid `purged` | A page that passes a deletion waits for a commit | `TestDeposedLeaderHidesNoPurgedEvent` |
+| A cart wrote events of a deleted pool after the purge record, and they vanished without `purged` | It writes none | `TestCartHasNoEventInAPoolAfterItsDeletion` |
+| A long poll returned events after its token's revocation | The token is checked again | `TestTokenRevokedDuringALongPollGetsNoEvents` |
+| An import refused an existing pool with a reserved name | Only new rows are checked | `TestReservedNameIsInvalidOnlyInANewRow` |
+| An ignored column with `JST`, `-05:00` or `10am` opened a sale at another time | More forms are refused. It remains a heuristic | `TestIgnoredColumnCannotOpenASaleEarly` |
+
+Four checks had become looser than necessary, and were narrowed. They accepted `cancelled` for a granted id after any undecided write, `purged` before the deletion,
+and a close's first `404` after the creation, and never replayed a hold whose expiry was due.
+The retention's test failed for seven of eight mutations. `TestRestartJustAfterADeletionKeepsItsRetention` covers the eighth, and `TestMachineLoadReachesThePacer` conflict 19.
+
+On real processes, the runbook's repair restored three damaged, compacted logs, with all 5,500 responses and the feed unchanged.
+The commands and proxy of `ac715e8` showed no break that the changelog lacks.
+Under the header `name,limit,notes`, the row `stadium,60,000` is valid CSV, and still imports 60.
