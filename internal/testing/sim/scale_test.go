@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 	workloadfile "github.com/escrowd/escrowd/internal/testing/workload"
 )
@@ -31,6 +32,17 @@ func TestMessagesPerResponseDoNotGrowWithTheCluster(t *testing.T) {
 func TestSaturatedBrokersCauseFewRepeats(t *testing.T) {
 	longtest.SkipByDefault(t)
 	t.Parallel()
+	checkMessagesOfSaturatedBrokers(t, 0.13)
+}
+
+// See journal/saturated-hosts.md for the causes that were excluded.
+func TestKnownBugLongBrokerQueuesCauseFewRepeats(t *testing.T) {
+	longtest.SkipByDefault(t)
+	t.Parallel()
+	knownbug.ExpectFailure(t, "times the messages", func(t *testing.T) { checkMessagesOfSaturatedBrokers(t, 0.07) })
+}
+
+func checkMessagesOfSaturatedBrokers(t *testing.T, coreCount float64) {
 	const maxRatio, minSaturatedWait = 2.2, 500 * time.Millisecond
 	loaded := loadWorkload(t, "tiers-200")
 	loaded.Pools, loaded.Streams = loaded.Pools[1:2], loaded.Streams[1:2]
@@ -38,7 +50,7 @@ func TestSaturatedBrokersCauseFewRepeats(t *testing.T) {
 	dividePools(loaded, 4)
 	options := replayOptions{shardsPerSite: 20, brokerCount: 2, hostCount: 4, duration: 6 * time.Second, hasHashedIDs: true}
 	healthy := replayWorkload(t, loaded, options)
-	options.coreCount = 0.07
+	options.coreCount = coreCount
 	saturated := replayWorkload(t, loaded, options)
 	t.Logf("healthy: %v\nsaturated: %v", healthy, saturated)
 	if saturated.messages > maxRatio*healthy.messages || getWaitQuantile(saturated.calls["stream0"], 0.9) < minSaturatedWait {

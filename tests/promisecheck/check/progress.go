@@ -3,10 +3,18 @@ package check
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"time"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
+
+// maskedRefusalPattern matches the 503 by which a proxy or client passes on a shard's refusal of a retry.
+var maskedRefusalPattern = regexp.MustCompile(`its retry failed: escrowd: (pool_closed|pool_not_found|pool_deleted|grant_not_found|id_conflict)\b`)
+
+func (call *call) showsUnavailability() bool {
+	return call.Status == http.StatusServiceUnavailable && call.body.Reason != "overloaded" && !maskedRefusalPattern.MatchString(call.body.Detail)
+}
 
 // checkProgress checks, for each interval in which the cluster must be available, that no client retries for longer
 // than ProgressTimeout, and that after ProgressTimeout only overload causes a 503.
@@ -21,7 +29,7 @@ func (checker *checker) checkProgress() {
 		if previous := finalAttempts[loop]; loop.start != 0 && (previous == nil || !previous.IsDecided()) {
 			finalAttempts[loop] = call
 		}
-		if call.Status != http.StatusServiceUnavailable || call.body.Reason == "overloaded" {
+		if !call.showsUnavailability() {
 			continue
 		}
 		for _, interval := range checker.events[record.Available] {

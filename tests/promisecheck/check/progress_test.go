@@ -28,6 +28,9 @@ func TestTwoSecondLimitAppliesUnlessTheMachineStalled(t *testing.T) {
 	insertRefusal := func(startSeconds float64) mutation {
 		return insertCall(startSeconds, makeRequest(record.GetGrant, "sale"), 503, `{"code":"unavailable","reason":"timeout"}`)
 	}
+	insertMasked := func(code string) mutation {
+		return insertCall(22.1, makeRequest(record.GetGrant, "sale"), 503, `{"code":"unavailable","reason":"timeout","detail":"its retry failed: escrowd: `+code+`"}`)
+	}
 	healed := makeEvent(record.Healed, 20, 70)
 	for name, test := range map[string]struct {
 		mutate   mutation
@@ -36,6 +39,8 @@ func TestTwoSecondLimitAppliesUnlessTheMachineStalled(t *testing.T) {
 	}{
 		"early 503":            {insertRefusal(21.9), nil, ""},
 		"late 503":             {insertRefusal(22.1), nil, "got 503"},
+		"masked refusal":       {insertMasked("pool_closed"), nil, ""},
+		"masked failure":       {insertMasked("unavailable"), nil, "got 503"},
 		"503 after a stall":    {insertRefusal(22.1), []record.Event{makeEvent(record.Stall, 20.5, 21)}, ""},
 		"503 before a stall":   {insertRefusal(22.1), []record.Event{makeEvent(record.Stall, 23, 24)}, "got 503"},
 		"503 long after one":   {insertRefusal(23.1), []record.Event{makeEvent(record.Stall, 20.5, 21)}, "got 503"},

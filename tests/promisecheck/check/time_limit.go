@@ -1,7 +1,6 @@
 package check
 
 import (
-	"net/http"
 	"time"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
@@ -34,7 +33,7 @@ func (checker *checker) checkTimeLimit() {
 		}
 	}
 	for _, call := range checker.calls {
-		if call.Status != http.StatusServiceUnavailable || call.body.Reason == "overloaded" {
+		if !call.showsUnavailability() {
 			continue
 		}
 		duration, description := checker.getTimeSinceHeal(call.End)
