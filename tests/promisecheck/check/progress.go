@@ -13,7 +13,7 @@ import (
 var maskedRefusalPattern = regexp.MustCompile(`its retry failed: escrowd: (pool_closed|pool_not_found|pool_deleted|grant_not_found|id_conflict)\b`)
 
 func (call *call) showsUnavailability() bool {
-	return call.Status == http.StatusServiceUnavailable && call.body.Reason != "overloaded" && !maskedRefusalPattern.MatchString(call.body.Detail)
+	return call.Status == http.StatusServiceUnavailable && call.body.Reason != "overloaded" && !maskedRefusalPattern.MatchString(call.Body)
 }
 
 // checkProgress checks, for each interval in which the cluster must be available, that no client retries for longer

@@ -87,7 +87,6 @@ func (response Response) IsDecided() bool {
 type Body struct {
 	Code      string    `json:"code,omitzero"`
 	Reason    string    `json:"reason,omitzero"`
-	Detail    string    `json:"detail,omitzero"`
 	ID        string    `json:"id,omitzero"`
 	Pool      string    `json:"pool,omitzero"`
 	Quantity  int64     `json:"quantity,omitzero"`
