@@ -24,11 +24,12 @@ const (
 var (
 	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn}
 
-	numberLikePattern = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
-	timeLikePattern   = regexp.MustCompile(`(?i)\d:\d\d|\d[-/.]\d\d?[-/.]\d|\d ?[ap]m\b|\d[-. ]*` + monthPattern + `|\b` + monthPattern + `[-. ]+\d`)
-	zoneLikePattern   = regexp.MustCompile(`^(Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/|^(UTC|GMT|[ECMP]T|([A-Z]|A[CEKW]|NZ)[SD]T|[CEW]ES?T)\b|^[+-]\d\d?:\d\d$`)
-	zoneColumnPattern = regexp.MustCompile(`^tz|timezone|^zone$|utc|gmt|offset`)
-	timeColumnPattern = regexp.MustCompile(`open|onsale|sales?start`)
+	numberLikePattern  = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
+	splitNumberPattern = regexp.MustCompile(`^\d{1,3},0\d\d$`)
+	timeLikePattern    = regexp.MustCompile(`(?i)\d:\d\d|\d[-/.]\d\d?[-/.]\d|\d ?[ap]m\b|\d[-. ]*` + monthPattern + `|\b` + monthPattern + `[-. ]+\d`)
+	zoneLikePattern    = regexp.MustCompile(`^(Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/|^(UTC|GMT|[ECMP]T|([A-Z]|A[CEKW]|NZ)[SD]T|[CEW]ES?T)\b|^[+-]\d\d?:\d\d$`)
+	zoneColumnPattern  = regexp.MustCompile(`^tz|timezone|^zone$|utc|gmt|offset`)
+	timeColumnPattern  = regexp.MustCompile(`open|onsale|sales?start`)
 )
 
 // tableReader checks that each line and cell of a file has one reading.
@@ -129,6 +130,11 @@ func (reader *tableReader) checkLayout(cells []string, rowText string) error {
 	for index := len(cells) - 1; reader.columns[index] == ""; index-- {
 		if cells[index] != "" {
 			return fmt.Errorf("value=%.80q is beyond the last named column: name its column, or put quotes around a value that contains %q", cells[index], reader.Comma)
+		}
+	}
+	if index := slices.Index(reader.columns, limitColumn); index+1 < len(cells) && isIgnored(reader.columns[index+1]) {
+		if joined := cells[index] + string(reader.Comma) + cells[index+1]; splitNumberPattern.MatchString(joined) && strings.Contains(rowText, joined) {
+			return fmt.Errorf("limit=%q spans two columns: write the limit without a comma, or put quotes around the next value", joined)
 		}
 	}
 	return nil
