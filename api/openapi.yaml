@@ -357,6 +357,43 @@ paths:
         "422": {$ref: "#/components/responses/Unprocessable"}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/pools/{pool}/placement:
+    parameters: [{$ref: "#/components/parameters/Pool"}, {$ref: "#/components/parameters/PoolInQuery"}]
+    put:
+      operationId: placePool
+      summary: Set each site's share of a pool's free units (role admin)
+      description: Of conflicting calls the later wins, and a repeat does not undo a later call.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              description: The id is scoped to the pool.
+              properties:
+                id: {$ref: "#/components/schemas/Name"}
+                site_weights:
+                  type: object
+                  description: A site that is not named gets no share. Without any site, the free units follow demand.
+                  additionalProperties: {type: integer, minimum: 0, maximum: 1000000}
+      responses:
+        "200":
+          description: Every site has the placement. The units move within 5 s.
+          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id, pool]
+                properties:
+                  id: {$ref: "#/components/schemas/Name"}
+                  pool: {$ref: "#/components/schemas/Name"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "422": {$ref: "#/components/responses/Unprocessable"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Rejected"}
   /v1/pools/{pool}/audit:
     parameters: [{$ref: "#/components/parameters/Pool"}, {$ref: "#/components/parameters/PoolInQuery"}]
     get:
@@ -820,6 +857,10 @@ components:
         available:
           allOf: [{$ref: "#/components/schemas/Units"}]
           description: limit - allocated, but at least 0, if complete is true. Otherwise only the units of the shards that answer.
+        available_by_site:
+          type: object
+          description: The free units of each site whose shards all respond, without those in flight. Absent in a list.
+          additionalProperties: {$ref: "#/components/schemas/Units"}
         open: {type: boolean}
         opens_at: {type: string, format: date-time, description: Absent once a call has opened or closed the pool.}
         complete: {type: boolean, description: False if some shards' figures are missing or old.}

@@ -12,7 +12,7 @@ import (
 )
 
 func newPoolCommand() *cobra.Command {
-	group, flags := newRemoteGroup("pool", "Create, import, open, close, read, adjust, audit, export and delete pools")
+	group, flags := newRemoteGroup("pool", "Create, import, open, close, place, read, adjust, audit, export and delete pools")
 
 	var creation client.PoolRequest
 	create := flags.addCommand(group, "create NAME LIMIT", "Create a pool", func(ctx context.Context, remote *remote, arguments []string) (err error) {
@@ -26,6 +26,7 @@ func newPoolCommand() *cobra.Command {
 	create.Flags().TimeVar(&creation.OpensAt, "opens-at", time.Time{}, []string{time.RFC3339}, "keep the pool closed until this time, such as 2027-03-01T10:00:00+01:00")
 
 	addPoolImportCommand(group, flags)
+	addPoolPlaceCommand(group, flags)
 	addSaleCommand(group, flags, true, "open POOL", "Open a pool in every site, whatever its --opens-at")
 	addSaleCommand(group, flags, false, "close POOL", "Stop granting new ids of a pool in every site")
 

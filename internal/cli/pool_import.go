@@ -3,8 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -35,7 +37,7 @@ type poolImport struct {
 func addPoolImportCommand(group *cobra.Command, flags *remoteFlags) {
 	importer := &poolImport{flags: flags}
 	command := &cobra.Command{
-		Use: "import FILE.csv", Short: "Create the pools of a CSV file with the columns name, limit and optionally opens_at and time_zone",
+		Use: "import FILE.csv", Short: "Create the pools of a CSV file with the columns name, limit and optionally opens_at, time_zone and site_weights",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			table, err := importer.readFile(arguments[0])
@@ -74,22 +76,56 @@ func (importer *poolImport) readFile(path string) (table poolcsv.Table, err erro
 }
 
 func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows []poolcsv.Row) error {
+	placements, err := planPlacements(ctx, remote, rows)
+	if err != nil {
+		return fmt.Errorf("no pool was created:\n%w", err)
+	}
 	newRows, err := importer.selectNewRows(ctx, remote, rows)
 	if err != nil {
 		return fmt.Errorf("no pool was created:\n%w", err)
 	}
 	if importer.isDryRun {
+		if len(placements) > 0 {
+			remote.command.PrintErrf("%d new or existing pools would be placed by their site_weights\n", len(placements))
+		}
 		return printImportPlan(remote, newRows, len(rows)-len(newRows))
 	}
 	createdCount, err := importer.createPools(remote, newRows)
 	if err != nil {
 		return fmt.Errorf("created %d of %d new pools; the command is safe to repeat:\n%w", createdCount, len(newRows), err)
 	}
+	if err := placePools(remote, placements, importer.flags.timeout); err != nil {
+		return fmt.Errorf("every pool exists, and the import %w", err)
+	}
 	document := struct {
 		Created  int `json:"created"`
 		Existing int `json:"existing"`
 	}{createdCount, len(rows) - createdCount}
 	return remote.printResult(document, (&table{header: "CREATED\tEXISTING"}).addRow(document.Created, document.Existing))
+}
+
+// planPlacements checks the sites of the rows that have weights. The id is new, so that a file can restore earlier weights.
+func planPlacements(ctx context.Context, remote *remote, rows []poolcsv.Row) (placements []client.Placement, err error) {
+	cluster, err := remote.GetCluster(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the sites: %w", err)
+	}
+	isSite, id := map[string]bool{}, rand.Text()
+	for _, site := range cluster.Sites {
+		isSite[site.Name] = true
+	}
+	var errs []error
+	for _, row := range rows {
+		for _, site := range slices.Sorted(maps.Keys(row.SiteWeights)) {
+			if !isSite[site] {
+				errs = append(errs, fmt.Errorf("line %d: site_weights names site=%.80q, which is not in the cluster", row.Line, site))
+			}
+		}
+		if row.SiteWeights != nil {
+			placements = append(placements, client.Placement{ID: id, Pool: row.Name, SiteWeights: row.SiteWeights})
+		}
+	}
+	return placements, poolcsv.JoinErrors(errs)
 }
 
 // listAllPools fails if a pool may be missing.
@@ -152,7 +188,7 @@ func (importer *poolImport) createPools(remote *remote, rows []poolcsv.Row) (int
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(groupCtx, importer.flags.timeout)
 			defer cancel()
-			isCreated, err := remote.CreatePool(ctx, client.PoolRequest{Name: row.Name, Limit: row.Limit, OpensAt: row.OpensAt})
+			isCreated, err := remote.CreatePool(ctx, client.PoolRequest{Name: row.Name, Limit: row.Limit, OpensAt: row.OpensAt, SiteWeights: row.SiteWeights})
 			switch {
 			case errors.Is(err, client.ErrPoolExists), errors.Is(err, client.ErrPoolDeleted):
 				conflicts[index] = fmt.Errorf("line %d: %w", row.Line, err)

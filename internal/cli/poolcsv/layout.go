@@ -16,10 +16,11 @@ const (
 	limitColumn    = "limit"
 	opensAtColumn  = "opensat"
 	timeZoneColumn = "timezone"
+	weightsColumn  = "siteweights"
 )
 
 var (
-	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn}
+	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn, weightsColumn}
 
 	numberLikePattern = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
 	timeLikePattern   = regexp.MustCompile(`\d:\d\d|\d[-/.]\d\d?[-/.]\d`)

@@ -30,12 +30,13 @@ type Options struct {
 	DecimalSeparator string
 }
 
-// Row is one pool. OpensAt is zero if its cell is empty.
+// Row is one pool. OpensAt and SiteWeights are zero if their cells are empty.
 type Row struct {
-	Line    int
-	Name    string
-	Limit   int64
-	OpensAt time.Time
+	Line        int
+	Name        string
+	Limit       int64
+	OpensAt     time.Time
+	SiteWeights map[string]int64
 }
 
 // Table is a valid file.
@@ -118,10 +119,11 @@ func (parser *rowParser) parseRow(cells []string, rowText string) (row Row, err 
 		return row, err
 	}
 	row.Name = parser.getCell(cells, nameColumn)
-	var limitErr, timeErr error
+	var limitErr, timeErr, weightsErr error
 	row.Limit, limitErr = parser.options.parseLimit(parser.getCell(cells, limitColumn))
 	row.OpensAt, timeErr = parser.parseOpeningTime(parser.getCell(cells, opensAtColumn), parser.getCell(cells, timeZoneColumn))
-	return row, cmp.Or(parser.checkIgnoredCells(cells), checkName(row.Name), limitErr, timeErr)
+	row.SiteWeights, weightsErr = ParseSiteWeights("site_weights", parser.getCell(cells, weightsColumn))
+	return row, cmp.Or(parser.checkIgnoredCells(cells), checkName(row.Name), limitErr, timeErr, weightsErr)
 }
 
 func (parser *rowParser) parseOpeningTime(text, zoneName string) (opensAt time.Time, err error) {

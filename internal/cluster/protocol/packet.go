@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -file packet.go -io=false -tests=false
-//msgp:vartuple Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport CountReport Demand UnitClaim
+//msgp:vartuple PlacementMessage Packet ForwardedRequest ForwardedResponse LeaderNotice Envelope Transfer LimitReport CountReport Demand UnitClaim
 //msgp:vartuple Priority PriorityNeed PoolNotice Handoff LeaseRequest Shortage Floor Availability LeaseGrant LeaseAck
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
@@ -114,12 +114,14 @@ type Envelope struct {
 	EchoedTime time.Duration
 	// MapHash accompanies RequestsIncarnation. It identifies the map that added the sender.
 	MapHash uint64
+
+	Placements []PlacementMessage
 }
 
 // CountItems returns the number of per-pool messages in the envelope.
 func (envelope *Envelope) CountItems() int {
 	return len(envelope.Transfers) + len(envelope.Demands) + len(envelope.PoolNotices) +
-		len(envelope.LeaseRequests) + len(envelope.LeaseGrants) + len(envelope.LeaseAcks) + len(envelope.Handoffs)
+		len(envelope.LeaseRequests) + len(envelope.LeaseGrants) + len(envelope.LeaseAcks) + len(envelope.Handoffs) + len(envelope.Placements)
 }
 
 // Transfer states the sender's committed totals on one link. Unless it is a reply, it gets one.
@@ -186,6 +188,33 @@ type Demand struct {
 	RequestsCount bool
 	// Claims are the parts of Waiting that carts and starved requests lack, in the order of their ranks.
 	Claims []UnitClaim
+}
+
+// PlacementKind selects the meaning of a PlacementMessage.
+type PlacementKind uint8
+
+// Placement kinds. The comment lists the fields that each one sets.
+const (
+	PlacementQuery        PlacementKind = iota // Between brokers: DemandUnits, EchoedDemandUnits.
+	PlacementSiteReport                        // The response: also Units, the site's free ones, and Sent.
+	PlacementRequest                           // Asks a broker for Units, of those that its site has above TargetUnits.
+	PlacementRecall                            // Asks a member for its units above TargetUnits.
+	PlacementMemberReport                      // DemandUnits since the last one, and Units: the net units from the broker that are not free.
+)
+
+// PlacementMessage moves free rights ahead of need: see spec/placement.md. It is a hint, and is not repeated.
+type PlacementMessage struct {
+	Pool string
+	Kind PlacementKind
+	// PlacedAtMillis is the TimeMillis of the placement call that the sender follows, or 0.
+	PlacedAtMillis int64
+	Units          int64
+	TargetUnits    int64
+	// DemandUnits is the sender's measured demand. EchoedDemandUnits is the receiver's, which a new leader lacks.
+	DemandUnits       float64
+	EchoedDemandUnits float64
+	// Sent is the sender's total to the receiver, which can thus count what is in flight.
+	Sent uint64
 }
 
 // UnitClaim is the units of one pool that a shard's waiting requests of one rank need: see spec/priority.md.

@@ -332,8 +332,8 @@ func (z Direction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint32(o, uint32(z.From))
 	o = msgp.AppendUint32(o, uint32(z.To))
 	o = msgp.AppendUint64(o, z.Term)
@@ -403,6 +403,14 @@ func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.SentAt)
 	o = msgp.AppendDuration(o, z.EchoedTime)
 	o = msgp.AppendUint64(o, z.MapHash)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Placements)))
+	for za0008 := range z.Placements {
+		o, err = z.Placements[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placements", za0008)
+			return
+		}
+	}
 	return
 }
 
@@ -738,6 +746,31 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Placements")
+			return
+		}
+		if zb0013 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Placements) >= int(zb0013) {
+			z.Placements = (z.Placements)[:zb0013]
+		} else {
+			z.Placements = make([]PlacementMessage, zb0013)
+		}
+		for za0008 := range z.Placements {
+			bts, err = z.Placements[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Placements", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -780,7 +813,10 @@ func (z *Envelope) Msgsize() (s int) {
 	for za0007 := range z.Handoffs {
 		s += z.Handoffs[za0007].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size
+	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0008 := range z.Placements {
+		s += z.Placements[za0008].Msgsize()
+	}
 	return
 }
 
@@ -2030,6 +2066,145 @@ func (z *Packet) Msgsize() (s int) {
 		s += z.LeaderNotices[za0007].Msgsize()
 	}
 	s += msgp.DurationSize + msgp.DurationSize + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z PlacementKind) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PlacementKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = PlacementKind(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PlacementKind) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PlacementMessage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendString(o, z.Pool)
+	o = msgp.AppendUint8(o, uint8(z.Kind))
+	o = msgp.AppendInt64(o, z.PlacedAtMillis)
+	o = msgp.AppendInt64(o, z.Units)
+	o = msgp.AppendInt64(o, z.TargetUnits)
+	o = msgp.AppendFloat64(o, z.DemandUnits)
+	o = msgp.AppendFloat64(o, z.EchoedDemandUnits)
+	o = msgp.AppendUint64(o, z.Sent)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PlacementMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = PlacementKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PlacedAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PlacedAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Units, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Units")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TargetUnits, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TargetUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DemandUnits, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DemandUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EchoedDemandUnits, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EchoedDemandUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sent, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PlacementMessage) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint64Size
 	return
 }
 

@@ -30,6 +30,7 @@ var operationProperties = [1 << 8]OperationProperties{
 	OperationUnclaim:       {Executor: ExecutorHome, RequiresQuery: true},
 	OperationIncreaseLimit: {Executor: ExecutorOrigin},
 	OperationOpenPool:      {Executor: ExecutorQueriedShard, RequiresQuery: true},
+	OperationPlacePool:     {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationClosePool:     {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationReadPools:     {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationListGrants:    {Executor: ExecutorQueriedShard, RequiresQuery: true},

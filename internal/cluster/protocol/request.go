@@ -39,6 +39,7 @@ const (
 	OperationExtend        Operation = 17 // ID, ReleaseID (the id of the extension), TTLMillis
 	OperationOpenPool      Operation = 20 // Pool, Query.Shard, Query.SaleCallID
 	OperationClosePool     Operation = 21 // Pool, Query.Shard, Query.SaleCallID
+	OperationPlacePool     Operation = 22 // Pool, Query.Shard, Query.SaleCallID, Query.SiteWeights (empty for automatic placement)
 	OperationReadEvents    Operation = 30 // Query.Shard, Query.Position, Query.PageSize; executed by the shard's node
 	OperationVerifyRaise   Operation = 31 // ID, Pool, Query.Claim of an unverified Event; executed by the origin's node
 )

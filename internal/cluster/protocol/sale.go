@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
@@ -16,7 +17,13 @@ import (
 // MaxSaleCalls bounds the open and close calls of a pool, since a notice carries all of them. An open pool can be closed regardless.
 const MaxSaleCalls = 1000
 
-// Sale says when a pool is open: see spec/opening.md. It is immutable, and stored on disk. A nil Sale is always open.
+// MaxSiteWeight is the largest relative share of a site.
+const MaxSiteWeight = 1_000_000
+
+// MaxCallsBeforePlacement is the number of a pool's calls from which a placement is refused, so that placements cannot prevent an opening.
+const MaxCallsBeforePlacement = MaxSaleCalls / 2
+
+// Sale says when a pool is open, and where its rights are placed: see spec/opening.md. It is immutable, and stored on disk. A nil Sale is always open.
 type Sale struct {
 	// OpensAtMillis is Unix time, or 0. It applies only while there are no Calls.
 	OpensAtMillis int64
@@ -26,7 +33,7 @@ type Sale struct {
 	RefusedIDHashes [][16]byte
 }
 
-// SaleCall is an open or close call. Its stamp is TimeMillis and Shard.
+// SaleCall is an open, close or placement call. Its stamp is TimeMillis and Shard.
 type SaleCall struct {
 	IDHash [16]byte
 	// TimeMillis is the wall clock of Shard, or later if Shard knew of a later call.
@@ -35,6 +42,23 @@ type SaleCall struct {
 	IsOpen     bool
 	// IsApplied is set once every shard is known to have the call.
 	IsApplied bool
+	// IsPlacement marks a call that neither opens nor closes. Its SiteWeights are by site index, and empty for automatic placement.
+	IsPlacement bool
+	SiteWeights []int64
+}
+
+// MakeSaleCall returns the parameters of a request, without an id or a stamp.
+func MakeSaleCall(request *Request) SaleCall {
+	weights := request.Query.SiteWeights
+	for len(weights) > 0 && weights[len(weights)-1] == 0 { // A repeat must be equal after a site is added.
+		weights = weights[:len(weights)-1]
+	}
+	return SaleCall{IsOpen: request.Operation == OperationOpenPool, IsPlacement: request.Operation == OperationPlacePool, SiteWeights: slices.Clone(weights)}
+}
+
+// HasSameParameters ignores the ids and the stamps.
+func (call *SaleCall) HasSameParameters(other SaleCall) bool {
+	return call.IsOpen == other.IsOpen && call.IsPlacement == other.IsPlacement && slices.Equal(call.SiteWeights, other.SiteWeights)
 }
 
 // CompareSaleCalls orders calls by their stamps.
@@ -50,14 +74,30 @@ type SaleStatus struct {
 
 // GetStatus accepts a nil Sale.
 func (sale *Sale) GetStatus() SaleStatus {
-	switch {
-	case sale == nil:
+	if sale == nil {
 		return SaleStatus{}
-	case len(sale.Calls) == 0:
-		return SaleStatus{OpensAtMillis: sale.OpensAtMillis}
-	default:
-		return SaleStatus{LastCall: &sale.Calls[len(sale.Calls)-1]}
 	}
+	if call := sale.findLastCall(false); call != nil {
+		return SaleStatus{LastCall: call}
+	}
+	return SaleStatus{OpensAtMillis: sale.OpensAtMillis}
+}
+
+// GetPlacement returns the placement call that is in force, or the zero value. It accepts a nil Sale.
+func (sale *Sale) GetPlacement() SaleCall {
+	if sale == nil {
+		return SaleCall{}
+	}
+	return *cmp.Or(sale.findLastCall(true), &SaleCall{})
+}
+
+func (sale *Sale) findLastCall(isPlacement bool) *SaleCall {
+	for index := len(sale.Calls) - 1; index >= 0; index-- {
+		if sale.Calls[index].IsPlacement == isPlacement {
+			return &sale.Calls[index]
+		}
+	}
+	return nil
 }
 
 // GetClosedUntilMillis returns the Unix time from which the pool is open.
@@ -80,7 +120,7 @@ func (status SaleStatus) Merge(other SaleStatus) SaleStatus {
 	}
 }
 
-// IsSaleCall reports whether the operation opens or closes a pool.
+// IsSaleCall reports whether the operation opens, closes or places a pool.
 func (operation Operation) IsSaleCall() bool {
-	return operation == OperationOpenPool || operation == OperationClosePool
+	return operation == OperationOpenPool || operation == OperationClosePool || operation == OperationPlacePool
 }

@@ -125,13 +125,18 @@ func (z *Sale) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaleCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBytes(o, (z.IDHash)[:])
 	o = msgp.AppendInt64(o, z.TimeMillis)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendBool(o, z.IsOpen)
 	o = msgp.AppendBool(o, z.IsApplied)
+	o = msgp.AppendBool(o, z.IsPlacement)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SiteWeights)))
+	for za0002 := range z.SiteWeights {
+		o = msgp.AppendInt64(o, z.SiteWeights[za0002])
+	}
 	return
 }
 
@@ -188,6 +193,39 @@ func (z *SaleCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPlacement, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPlacement")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SiteWeights")
+			return
+		}
+		if zb0003 > z9f1b02cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.SiteWeights) >= int(zb0003) {
+			z.SiteWeights = (z.SiteWeights)[:zb0003]
+		} else {
+			z.SiteWeights = make([]int64, zb0003)
+		}
+		for za0002 := range z.SiteWeights {
+			z.SiteWeights[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SiteWeights", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -202,7 +240,7 @@ func (z *SaleCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SaleCall) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size))
 	return
 }
 

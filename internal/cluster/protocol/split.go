@@ -56,6 +56,7 @@ func cutEnvelope(head, tail *Envelope, headCount int) {
 	cutSlice(&head.LeaseGrants, &tail.LeaseGrants, &headCount)
 	cutSlice(&head.LeaseAcks, &tail.LeaseAcks, &headCount)
 	cutSlice(&head.Handoffs, &tail.Handoffs, &headCount)
+	cutSlice(&head.Placements, &tail.Placements, &headCount)
 }
 
 // cutSlice subtracts the elements that it leaves in head from headCount.

@@ -40,7 +40,7 @@ func (allocator *Allocator) dispatch(current *call) {
 		if pool, needsAllUnits := allocator.lifecycle.executeDelete(current); needsAllUnits {
 			allocator.decider.acquireUnits(pool, current)
 		}
-	case protocol.OperationOpenPool, protocol.OperationClosePool:
+	case protocol.OperationOpenPool, protocol.OperationClosePool, protocol.OperationPlacePool:
 		allocator.sales.executeSaleCall(current)
 	case protocol.OperationReadPools:
 		allocator.reporter.executeReadPools(current)
@@ -78,6 +78,12 @@ func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 		demand := &envelope.Demands[index]
 		if pool := allocator.admitMessage(from, demand.Pool); pool != nil {
 			pool.rights.HandleDemand(monotonic, from, demand)
+		}
+	}
+	for index := range envelope.Placements {
+		message := &envelope.Placements[index]
+		if pool := allocator.admitMessage(from, message.Pool); pool != nil {
+			pool.rights.HandlePlacement(monotonic, from, message, len(pool.waiters) > 0)
 		}
 	}
 	for index := range envelope.LeaseGrants {

@@ -12,7 +12,7 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
-// saleController opens and closes pools: see spec/opening.md. Any shard that has a part of the pool can take a call.
+// saleController opens, closes and places pools: see spec/opening.md. Any shard that has a part of the pool can take a call.
 type saleController struct {
 	*leader
 	decider *decider
@@ -30,7 +30,7 @@ type saleAnnouncement struct {
 
 func (controller *saleController) executeSaleCall(current *call) {
 	pool := controller.pools.touchPool(current.request.Pool)
-	account, id, isOpen := pool.rights.Account, current.request.Query.SaleCallID, current.request.Operation == protocol.OperationOpenPool
+	account, id, requested := pool.rights.Account, current.request.Query.SaleCallID, protocol.MakeSaleCall(&current.request)
 	switch {
 	case account.IsDeleted() || ledger.IsSaleCallRefused(account.GetSale(), id):
 		controller.calls.completeCall(current, &protocol.Response{Code: protocol.CodePoolNotFound, Replayed: !account.IsDeleted()})
@@ -46,18 +46,19 @@ func (controller *saleController) executeSaleCall(current *call) {
 	}
 	saved, found := account.FindSaleCall(id)
 	switch sale := account.GetSale(); {
-	case found && (saved.IsApplied || saved.IsOpen != isOpen):
+	case found && (saved.IsApplied || !saved.HasSameParameters(requested)):
 		current.isReplay = true
 		controller.completeSaleCall(pool, current)
 		return
 	case found:
 		current.isReplay = true
 		account.StartSaleAnnouncement()
-	case sale != nil && len(sale.Calls) >= protocol.MaxSaleCalls && (isOpen || controller.decider.isClosed(pool)):
+	case sale != nil && len(sale.Calls) >= protocol.MaxSaleCalls && (requested.IsOpen || controller.decider.isClosed(pool)),
+		sale != nil && len(sale.Calls) >= protocol.MaxCallsBeforePlacement && requested.IsPlacement:
 		controller.calls.completeWithCode(current, protocol.CodeTooManySaleCalls)
 		return
 	default:
-		account.AddSaleCall(id, isOpen, controller.now.WallMillis, controller.shard)
+		account.AddSaleCall(id, requested, controller.now.WallMillis, controller.shard)
 		controller.decider.rejectWaitersIfClosed(pool)
 	}
 	if parked := controller.calls.parkCall(pool, current); parked != nil {
@@ -79,7 +80,7 @@ func (controller *saleController) completeSaleCall(pool *pool, current *call) {
 	switch {
 	case pool.rights.Account.IsDeleted():
 		controller.calls.completeWithCode(current, protocol.CodePoolNotFound)
-	case saved.IsOpen != (current.request.Operation == protocol.OperationOpenPool):
+	case !saved.HasSameParameters(protocol.MakeSaleCall(&current.request)):
 		controller.calls.completeWithCode(current, protocol.CodeIDConflict)
 	default:
 		controller.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Replayed: current.isReplay || saved.Shard != controller.shard})

@@ -3,7 +3,7 @@ package broker
 // IncreaseLimit raises the limit at the origin, and shares the new units among the sites.
 func (pool *Pool) IncreaseLimit(id string, claim uint32, units int64) {
 	pool.Account.IncreaseLimit(id, claim, units)
-	pool.Distribute(units, nil)
+	pool.Distribute(units, pool.Account.GetSale().GetPlacement().SiteWeights)
 	pool.announcer.AnnounceUnsettled(pool.Account)
 }
 

@@ -81,7 +81,7 @@ func hashSaleCallID(id string) [16]byte {
 	return [16]byte(hash[:])
 }
 
-// FindSaleCall returns the open or close call with an id.
+// FindSaleCall returns the call with an id.
 func (pool *Pool) FindSaleCall(id string) (call protocol.SaleCall, found bool) {
 	if sale, hash := pool.saleRow.sale, hashSaleCallID(id); sale != nil {
 		if index := slices.IndexFunc(sale.Calls, func(call protocol.SaleCall) bool { return call.IDHash == hash }); index >= 0 {
@@ -92,10 +92,11 @@ func (pool *Pool) FindSaleCall(id string) (call protocol.SaleCall, found bool) {
 }
 
 // AddSaleCall stamps a call with a new id, later than every call that this shard knows.
-func (pool *Pool) AddSaleCall(id string, isOpen bool, wallMillis int64, shard topology.ShardID) {
-	sale, call := pool.cloneSale(), protocol.SaleCall{IDHash: hashSaleCallID(id), TimeMillis: wallMillis, Shard: shard, IsOpen: isOpen}
-	if last := sale.GetStatus().LastCall; last != nil {
-		call.TimeMillis = max(wallMillis, last.TimeMillis+1)
+func (pool *Pool) AddSaleCall(id string, call protocol.SaleCall, wallMillis int64, shard topology.ShardID) {
+	sale := pool.cloneSale()
+	call.IDHash, call.TimeMillis, call.Shard = hashSaleCallID(id), wallMillis, shard
+	if len(sale.Calls) > 0 {
+		call.TimeMillis = max(wallMillis, sale.Calls[len(sale.Calls)-1].TimeMillis+1)
 	}
 	if failpoint.IsEnabled("sale_call_stamped_by_wall_clock") {
 		call.TimeMillis = wallMillis
@@ -134,7 +135,12 @@ func (pool *Pool) MergeSale(other *protocol.Sale) {
 		isRepeat, isKept[call.IDHash] = isKept[call.IDHash], true
 		return isRepeat
 	})
-	if own := pool.saleRow.sale; own == nil || own.OpensAtMillis != merged.OpensAtMillis || !slices.Equal(own.Calls, merged.Calls) {
+	if own := pool.saleRow.sale; own == nil || own.OpensAtMillis != merged.OpensAtMillis || !slices.EqualFunc(own.Calls, merged.Calls, areSaleCallsEqual) {
 		pool.putSaleRow(saleRow{pool.saleRow.isAnnouncing, merged})
 	}
+}
+
+// areSaleCallsEqual need not compare the parameters, since a shard stamps an id once.
+func areSaleCallsEqual(left, right protocol.SaleCall) bool {
+	return protocol.CompareSaleCalls(left, right) == 0 && left.IsApplied == right.IsApplied
 }

@@ -37,6 +37,7 @@ var operationNames = [...]string{
 	protocol.OperationDeletePool: "delete_pool",
 	protocol.OperationOpenPool:   "open_pool",
 	protocol.OperationClosePool:  "close_pool",
+	protocol.OperationPlacePool:  "place_pool",
 }
 
 // metrics holds a server's Prometheus series. No label value comes from a request. Series on the hot

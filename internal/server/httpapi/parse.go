@@ -18,7 +18,6 @@ import (
 const (
 	maxBatchItems = 1000
 	maxTTLMillis  = 365 * 24 * 60 * 60 * 1000
-	maxSiteWeight = 1_000_000
 )
 
 var errBatchTooLarge = fmt.Errorf("requests has more than %d items", maxBatchItems)
@@ -145,20 +144,30 @@ func parsePoolCreation(body *object, pool string, cluster *topology.Cluster) pro
 	if body.hasField(fieldOpensAt) {
 		request.Query.OpensAtMillis = body.takeOpeningTime()
 	}
-	if body.hasField(fieldSiteWeights) {
-		var err error
-		if request.Query.SiteWeights, err = parseSiteWeights(body.takeValue(fieldSiteWeights), cluster); err != nil {
-			body.fail("%w", err)
-		}
-	}
+	request.Query.SiteWeights = body.takeSiteWeights(cluster, false)
 	return request
 }
 
+// takeSiteWeights returns nil if the field is absent, or with allowsEmpty an empty object.
+func (object *object) takeSiteWeights(cluster *topology.Cluster, allowsEmpty bool) []int64 {
+	if !object.hasField(fieldSiteWeights) {
+		return nil
+	}
+	weights, err := parseSiteWeights(object.takeValue(fieldSiteWeights), cluster, allowsEmpty)
+	if err != nil {
+		object.fail("%w", err)
+	}
+	return weights
+}
+
 // parseSiteWeights returns one weight per site index. A site that is not named has weight 0.
-func parseSiteWeights(value jsontext.Value, cluster *topology.Cluster) ([]int64, error) {
+func parseSiteWeights(value jsontext.Value, cluster *topology.Cluster, allowsEmpty bool) ([]int64, error) {
 	var members map[string]jsontext.Value
 	if err := json.Unmarshal(value, &members); err != nil {
 		return nil, fmt.Errorf("site_weights=%s must be an object that maps distinct site names to weights", formatExcerpt(value))
+	}
+	if allowsEmpty && members != nil && len(members) == 0 {
+		return nil, nil
 	}
 	weights := make([]int64, len(cluster.Sites))
 	for _, site := range slices.Sorted(maps.Keys(members)) {
@@ -167,7 +176,7 @@ func parseSiteWeights(value jsontext.Value, cluster *topology.Cluster) ([]int64,
 			return nil, fmt.Errorf("site_weights names site=%.*q, which is not in the cluster", maxExcerptLength, site)
 		}
 		var err error
-		if weights[siteIndex], err = parseInteger("site_weights."+site, members[site], 0, maxSiteWeight); err != nil {
+		if weights[siteIndex], err = parseInteger("site_weights."+site, members[site], 0, protocol.MaxSiteWeight); err != nil {
 			return nil, err
 		}
 	}

@@ -24,12 +24,14 @@ func (server *Server) handleAdjustment(exchange *Exchange) {
 }
 
 func (server *Server) handleGetPool(exchange *Exchange) {
-	status, code := server.view.GetPool(exchange.parameter)
+	distribution, code := server.view.GetDistribution(exchange.parameter)
 	if code != protocol.CodeOK {
 		exchange.writePoolRefusal(code)
 		return
 	}
-	exchange.writeOutput(http.StatusOK, appendPoolStatus(exchange.output[:0], &status))
+	output := appendPoolStatus(exchange.output[:0], &distribution.PoolStatus)
+	output = appendAvailableBySite(output[:len(output)-1], distribution.Sites, server.backend.GetCluster().Sites)
+	exchange.writeOutput(http.StatusOK, append(output, '}'))
 }
 
 // parseBooleanQuery returns false for a query parameter that is absent.

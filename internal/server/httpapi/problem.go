@@ -92,8 +92,9 @@ var refusals = [...]refusal{
 		"must not have a segment '.' or '..', nor begin or end with a slash or a backslash, because proxies normalise paths"},
 	protocol.CodeReservedPoolName: {problemInvalidRequest, true, "must not end in a slash or a backslash and one of " +
 		strings.Join(pathname.PoolRouteSegments, ", ") + ", because a proxy that decodes the path would address another pool"},
-	protocol.CodePoolClosed:       {newProblem(http.StatusLocked, "pool_closed", ""), true, "is closed; the same id can be granted once it opens"},
-	protocol.CodeTooManySaleCalls: {problemInvalidRequest, true, fmt.Sprintf("has reached its limit of %d open and close calls", protocol.MaxSaleCalls)},
+	protocol.CodePoolClosed: {newProblem(http.StatusLocked, "pool_closed", ""), true, "is closed; the same id can be granted once it opens"},
+	protocol.CodeTooManySaleCalls: {problemInvalidRequest, true, fmt.Sprintf("has reached its limit of %d open and close calls, or of %d calls before a placement",
+		protocol.MaxSaleCalls, protocol.MaxCallsBeforePlacement)},
 	protocol.CodeRightsUnreachable: {newUnavailableProblem("rights_unreachable"), false,
 		"is undecided: the pool's remaining units may be on unreachable shards"},
 	protocol.CodeHomeUnreachable: {newUnavailableProblem("home_unreachable"), false, "depends on a shard that is unreachable"},
@@ -104,6 +105,7 @@ var refusals = [...]refusal{
 var pendingChangeDetails = map[protocol.Operation]string{
 	protocol.OperationDeletePool: "pool=%s is deleted, but pending_sites=%s may still sell it; the deletion finishes by itself once they are reachable",
 	protocol.OperationClosePool:  "the close of pool=%s is saved, but pending_sites=%s may still sell it; they apply it once they are reachable",
+	protocol.OperationPlacePool:  "the placement of pool=%s is saved, but no units move to or from pending_sites=%s until they are reachable",
 	protocol.OperationOpenPool:   "the opening of pool=%s is saved, but pending_sites=%s may not sell it yet; they apply it once they are reachable",
 }
 

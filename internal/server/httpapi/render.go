@@ -83,7 +83,7 @@ func appendResponse(output []byte, request *protocol.Request, response *protocol
 		output = appendString(append(output, `{"name":`...), request.Pool)
 		output = appendInteger(output, `,"limit":`, request.Quantity)
 		output = appendOpeningTime(output, request.Query.OpensAtMillis)
-	case protocol.OperationOpenPool, protocol.OperationClosePool:
+	case protocol.OperationOpenPool, protocol.OperationClosePool, protocol.OperationPlacePool:
 		output = appendSaleResult(output, request)
 	case protocol.OperationDeletePool:
 		return output

@@ -10,7 +10,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// saleFailoverTimeout is the time after which an open or close call tries no further shard.
+// saleFailoverTimeout is the time after which an open, close or placement call tries no further shard.
 const saleFailoverTimeout = 2 * time.Second
 
 // takeOpeningTime returns Unix milliseconds, rounded up so that nothing is sold early.
@@ -42,7 +42,7 @@ func makeSaleHandler(operation protocol.Operation, logMessage string) func(*Serv
 func (server *Server) executeSaleCall(request protocol.Request) *protocol.Response {
 	startedAt, responses := time.Now(), make([]protocol.Response, 1)
 	for _, shard := range listSaleShards(server.backend.GetCluster(), request.Pool, server.backend.GetNodeID().GetSiteIndex()) {
-		request.Query = &protocol.Query{Shard: shard, SaleCallID: request.Query.SaleCallID}
+		request.Query = &protocol.Query{Shard: shard, SaleCallID: request.Query.SaleCallID, SiteWeights: request.Query.SiteWeights}
 		server.backend.Execute([]protocol.Request{request}, responses)
 		if responses[0].Code != protocol.CodeHomeUnreachable || time.Since(startedAt) > saleFailoverTimeout {
 			break
@@ -65,5 +65,8 @@ func listSaleShards(cluster *topology.Cluster, pool string, ownSiteIndex int) []
 func appendSaleResult(output []byte, request *protocol.Request) []byte {
 	output = appendString(append(output, `{"id":`...), request.Query.SaleCallID)
 	output = appendString(append(output, `,"pool":`...), request.Pool)
+	if request.Operation == protocol.OperationPlacePool {
+		return output
+	}
 	return strconv.AppendBool(append(output, `,"open":`...), request.Operation == protocol.OperationOpenPool)
 }

@@ -28,15 +28,18 @@ func (view *View) GetDistributions(pools []string) (distributions []Distribution
 		if origin := &readings[view.backend.GetCluster().GetOrigin(pool).GetSiteIndex()]; origin.counters.Pool == "" {
 			origin.complete = false // The pool is newer than this reading, which lacks its limit.
 		}
-		status, code := sumReadings(readings, notBefore)
-		if code != protocol.CodeOK {
-			continue
+		if distribution, code := makeDistribution(readings, notBefore); code == protocol.CodeOK {
+			distributions = append(distributions, distribution)
 		}
-		distribution := Distribution{PoolStatus: status}
-		for _, reading := range readings {
-			distribution.Sites = append(distribution.Sites, SiteShare{reading.counters.Free, reading.complete})
-		}
-		distributions = append(distributions, distribution)
 	}
 	return distributions
+}
+
+func makeDistribution(readings []reading, notBefore time.Time) (Distribution, protocol.Code) {
+	status, code := sumReadings(readings, notBefore)
+	shares := make([]SiteShare, len(readings))
+	for siteIndex, reading := range readings {
+		shares[siteIndex] = SiteShare{reading.counters.Free, reading.complete}
+	}
+	return Distribution{status, shares}, code
 }

@@ -113,8 +113,14 @@ func (view *View) RecordDeletion(pool string) {
 
 // GetPool returns a pool's status. The code is CodeOK, CodePoolNotFound or CodeHomeUnreachable.
 func (view *View) GetPool(pool string) (PoolStatus, protocol.Code) {
+	distribution, code := view.GetDistribution(pool)
+	return distribution.PoolStatus, code
+}
+
+// GetDistribution is GetPool with the rights of each site.
+func (view *View) GetDistribution(pool string) (Distribution, protocol.Code) {
 	if change, _ := view.changedPools.Load(pool); change == poolDeleted {
-		return PoolStatus{}, protocol.CodePoolNotFound
+		return Distribution{}, protocol.CodePoolNotFound
 	}
 	notBefore := time.Now().Add(-maxStaleness)
 	cluster := view.backend.GetCluster()
@@ -126,7 +132,7 @@ func (view *View) GetPool(pool string) (PoolStatus, protocol.Code) {
 		originReport := newTotals(nil)
 		originReport.addResponse(origin, executeWithin(view.backend, statusTimeout, requests...)[0])
 		if originCounters = originReport.pools[pool]; originCounters.Deleted || originReport.complete && originCounters.Pool == "" {
-			return PoolStatus{}, protocol.CodePoolNotFound
+			return Distribution{}, protocol.CodePoolNotFound
 		}
 	}
 
@@ -134,7 +140,7 @@ func (view *View) GetPool(pool string) (PoolStatus, protocol.Code) {
 	if originSite := &readings[origin.GetSiteIndex()]; originSite.counters.Pool == "" {
 		*originSite = reading{counters: originCounters, readAt: notBefore}
 	}
-	return sumReadings(readings, notBefore)
+	return makeDistribution(readings, notBefore)
 }
 
 // sumReadings returns the status and the code of GetPool for one reading per site.

@@ -54,7 +54,7 @@ var (
 		"/v1/pools/{pool}": {"limit"}, "/v1/pools/{pool}/open": {"id"}, "/v1/pools/{pool}/close": {"id"}, "/v1/pools/{pool}/adjustments": {"id", "delta"},
 		"grant": {"id", "pool", "quantity", "ttl_ms"}, "release": {"grant_id", "id", "pool", "quantity"}, "confirm": {"grant_id"}, "get": {"grant_id"},
 		"cancel": {"grant_id", "if_state"}, "extend": {"grant_id", "id", "ttl_ms"},
-		"/v1/grants/{id}/cancel": {"if_state"}, "/v1/grants/{id}/extensions": {"id", "ttl_ms"},
+		"/v1/grants/{id}/cancel": {"if_state"}, "/v1/grants/{id}/extensions": {"id", "ttl_ms"}, "/v1/pools/{pool}/placement": {"id"},
 	}
 	randomIDPattern = regexp.MustCompile(`"@fra/[01]:[A-Z2-7]{26}"`)
 )

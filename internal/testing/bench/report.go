@@ -34,19 +34,20 @@ type Report struct {
 	Hot          Waits              `json:"hot_shows"`
 	WorstSeconds WorstSecondsReport `json:"worst_seconds"`
 	// Waits holds each class of requests over all streams.
-	Waits          map[string]Waits `json:"waits"`
-	Streams        []StreamReport   `json:"streams"`
-	Sites          []SiteReport     `json:"sites"`
-	AnswerCount    int64            `json:"answers"`
-	Failures       map[string]int64 `json:"failed_tries"`
-	Seats          SeatReport       `json:"seats"`
-	Audit          AuditReport      `json:"audit"`
-	Cost           CostReport       `json:"cost"`
-	GeneratorLag   Waits            `json:"generator_lag"`
-	FloorRoundTrip Waits            `json:"floor_round_trip"`
-	FloorFsync     Waits            `json:"floor_fsync"`
-	Faults         []FaultReport    `json:"faults"`
-	Seconds        []SecondReport   `json:"seconds"`
+	Waits          map[string]Waits  `json:"waits"`
+	Streams        []StreamReport    `json:"streams"`
+	Sites          []SiteReport      `json:"sites"`
+	AnswerCount    int64             `json:"answers"`
+	Failures       map[string]int64  `json:"failed_tries"`
+	Seats          SeatReport        `json:"seats"`
+	CutSales       workload.CutSales `json:"during_cuts"`
+	Audit          AuditReport       `json:"audit"`
+	Cost           CostReport        `json:"cost"`
+	GeneratorLag   Waits             `json:"generator_lag"`
+	FloorRoundTrip Waits             `json:"floor_round_trip"`
+	FloorFsync     Waits             `json:"floor_fsync"`
+	Faults         []FaultReport     `json:"faults"`
+	Seconds        []SecondReport    `json:"seconds"`
 }
 
 // Milliseconds is a wait. That of a request without a response is infinite, which JSON shows as null.
@@ -201,7 +202,7 @@ func newReport(record *Record) *Report {
 		PartCount: len(record.Parts), Problems: record.Problems, Faults: header.Faults, Failures: map[string]int64{},
 		History: record.Summary.Check(record.Audits), ClockSkew: convertWait(record.Summary.Options.ClockSkew),
 		Ordinary: SummarizeWaits(&measurements.Ordinary), Hot: SummarizeWaits(&measurements.Hot),
-		GeneratorLag:   SummarizeWaits(&measurements.Lag),
+		GeneratorLag: SummarizeWaits(&measurements.Lag), CutSales: measurements.CutSales,
 		FloorRoundTrip: SummarizeWaits(&record.Floor.RoundTrip), FloorFsync: SummarizeWaits(&record.Floor.Fsync),
 	}
 	for index, site := range measurements.Sites {

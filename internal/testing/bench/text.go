@@ -70,6 +70,9 @@ func (report *Report) WriteText(output io.Writer) error {
 	}
 	report.WorstSeconds.writeText(output)
 	report.writeFailures(output)
+	if report.CutSales.AttemptsWithSeats > 0 {
+		fmt.Fprintf(output, "During cuts: %v\n", report.CutSales)
+	}
 	report.writeCost(output)
 	return report.WriteVerdict(output)
 }

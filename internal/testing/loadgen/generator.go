@@ -42,6 +42,7 @@ type Config struct {
 type Generator struct {
 	config Config
 	driver driver
+	cuts   workload.Cuts
 	// ctx ends when the traffic stops. Requests that are pending then count as having no response.
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -73,6 +74,7 @@ type Generator struct {
 // NewGenerator opens the connections for a run. The end of ctx stops the run and closes them.
 func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 	generator := &Generator{config: config, hasFollowUp: make([]bool, len(config.Plan.Attempts)), wasClosed: make([]bool, len(config.Plan.Attempts))}
+	generator.cuts = workload.SelectCuts(config.Workload.ListFaults())
 	generator.ids = make([]atomic.Pointer[string], len(config.Plan.Attempts))
 	retryRate := max(minRetryRate, retryRateFactor*float64(len(config.Plan.Attempts))/float64(config.Workload.Duration))
 	generator.retryBudget = rate.NewLimiter(rate.Limit(retryRate), int(retryRate))

@@ -33,11 +33,12 @@ type Measurements struct {
 	// Ordinary and Hot hold the site-prefixed attempts that arrive while their pool has seats.
 	Ordinary, Hot Histogram
 	// Lag is the time from the schedule to the first send.
-	Lag     Histogram
-	Streams []StreamMeasurements
-	Sites   []SiteMeasurements
-	Seconds []SecondMeasurements
-	Pools   []PoolMeasurements
+	Lag      Histogram
+	Streams  []StreamMeasurements
+	Sites    []SiteMeasurements
+	Seconds  []SecondMeasurements
+	Pools    []PoolMeasurements
+	CutSales workload.CutSales
 	// ProxyCPUTime is that of the proxy driver's processes.
 	ProxyCPUTime time.Duration
 }
@@ -192,6 +193,7 @@ func (measurements *Measurements) Merge(other *Measurements) {
 	measurements.Ordinary.Merge(&other.Ordinary)
 	measurements.Hot.Merge(&other.Hot)
 	measurements.Lag.Merge(&other.Lag)
+	measurements.CutSales.Merge(other.CutSales)
 	measurements.ProxyCPUTime += other.ProxyCPUTime
 	for index, added := range other.Streams {
 		stream := getElement(&measurements.Streams, index)

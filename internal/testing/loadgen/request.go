@@ -249,6 +249,9 @@ func (generator *Generator) finishRequest(finished *request, response *history.C
 		generator.wasClosed[finished.attemptIndex] = true
 	}
 	isGranted := finished.operation == history.OperationGrant && !finished.isDuplicate && response.Result == history.ResultOK
+	if finished.operation == history.OperationGrant && !finished.isDuplicate {
+		generator.measurements.CutSales.AddAttempt(generator.cuts, attempt, isGranted, finished.wasUnavailable || !isRefusalOrFinal(response), response.End)
+	}
 	if !isGranted && finished.operation != history.OperationExtend || !response.Result.IsFinal() || attempt.FollowUp == workload.FollowUpNone {
 		return
 	}

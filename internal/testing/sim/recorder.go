@@ -23,7 +23,8 @@ var operationNames = map[protocol.Operation]string{
 	protocol.OperationGrant: "grant", protocol.OperationGetGrant: "read", protocol.OperationConfirm: "confirm",
 	protocol.OperationRelease: "release", protocol.OperationCancel: "cancel", protocol.OperationAdjust: "adjust",
 	protocol.OperationCreatePool: "create", protocol.OperationDeletePool: "delete", protocol.OperationOpenPool: "open", protocol.OperationClosePool: "close",
-	protocol.OperationExtend: "extend", protocol.OperationReadPools: "read_pools", protocol.OperationListGrants: "list_grants",
+	protocol.OperationPlacePool: "place",
+	protocol.OperationExtend:    "extend", protocol.OperationReadPools: "read_pools", protocol.OperationListGrants: "list_grants",
 	protocol.OperationReadEvents: "read_events", protocol.OperationVerifyRaise: "verify_raise",
 }
 

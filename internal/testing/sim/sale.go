@@ -21,7 +21,13 @@ func (workload *workload) drawOpening(creation *protocol.Request) {
 	}
 }
 
-// startSaleCalls sends new ids, repeats at other shards, and repeats of the other kind.
+func makePlacement(pool, id string, shard topology.ShardID, siteWeights ...int64) protocol.Request {
+	request := makeSaleCall(protocol.OperationPlacePool, pool, id, shard)
+	request.Query.SiteWeights = siteWeights
+	return request
+}
+
+// startSaleCalls sends new ids, repeats at other shards, and repeats of the other kind. Every other call is followed by a placement.
 func (workload *workload) startSaleCalls() {
 	if !workload.plan.hasSales {
 		return
@@ -39,6 +45,10 @@ func (workload *workload) startSaleCalls() {
 		request.Query.Shard = drawElement(random, append(workload.simulator.listPoolShards(request.Pool), workload.simulator.cluster.GetOrigin(request.Pool)))
 		sent = append(sent, request)
 		workload.sendRequest(request.Query.Shard.GetSiteIndex(), request, nil)
+		if shard := request.Query.Shard; len(sent)%2 == 0 {
+			weights := [][]int64{{1}, nil, {1, 8}}[len(sent)%3]
+			workload.sendRequest(shard.GetSiteIndex(), makePlacement(request.Pool, fmt.Sprint("placement-", len(sent)), shard, weights...), nil)
+		}
 	})
 }
 

@@ -76,6 +76,7 @@ func (simulator *Simulator) tracePacket(verb string, from, to topology.NodeID, p
 		traceMessages(simulator, prefix, envelope.LeaseGrants)
 		traceMessages(simulator, prefix, envelope.LeaseAcks)
 		traceMessages(simulator, prefix, envelope.Handoffs)
+		traceMessages(simulator, prefix, envelope.Placements)
 	}
 }
 

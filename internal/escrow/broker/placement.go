@@ -1,0 +1,287 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/rate"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
+)
+
+// The reasons for these values are in journal/placement.md.
+var (
+	// roundInterval is the least time between the starts of a broker's rounds, and between a member's reports.
+	roundInterval = 500 * time.Millisecond
+	roundTimeout  = time.Second
+	// minRoundRequests is the number of new requests that a round or a member's report needs.
+	minRoundRequests = int(rate.Tune("EVENTS", 8))
+	// A round is due once the new demand is this fraction of the site's free units. The first one is due earlier.
+	roundFraction      = rate.Tune("FRACTION", 1.0/8)
+	firstRoundFraction = 1.0 / 64
+	// maxCallRounds bounds the rounds after a placement call, whose targets a selling pool may never meet.
+	maxCallRounds  = 10
+	isPlacementOff = rate.Tune("OFF", 0) == 1
+)
+
+// placement keeps each site's free units in proportion to its demand, or to an operator's weights: see spec/placement.md.
+type placement struct {
+	// sale is the latest one seen. placedAtMillis and siteWeights are from its placement call.
+	sale           *protocol.Sale
+	placedAtMillis int64
+	siteWeights    []int64
+
+	// demand is the whole site's at a broker.
+	demand rate.History
+	// newUnits and newRequestCount are the demand since the last round or member report. The next is due from nextRoundAt.
+	newUnits        float64
+	newRequestCount int
+	nextRoundAt     time.Duration
+	// usedUnits holds the Units of each member's latest report.
+	usedUnits map[topology.ShardID]int64
+	// rounds is nil until the shard takes part in one.
+	rounds *roundState
+}
+
+type roundState struct {
+	// sites is by site index.
+	sites []remoteSite
+	// timeoutAt is deadline.Never between rounds.
+	timeoutAt time.Duration
+	// dueFraction is the fraction of the site's free units that new demand must reach for the next round.
+	dueFraction float64
+	// remainingCallRounds need no demand. With awaitsAllSites, they begin once every site is reachable.
+	remainingCallRounds int
+	awaitsAllSites      bool
+	// targetUnits is the own site's latest target.
+	targetUnits int64
+}
+
+type remoteSite struct {
+	demand                 rate.History
+	isQueried, hasReported bool
+	freeUnits              int64
+	sent                   uint64
+}
+
+func (placement *placement) recordDemand(now time.Duration, units float64, requestCount int) {
+	placement.demand.AddUnits(now, units)
+	placement.newUnits += units
+	placement.newRequestCount += requestCount
+}
+
+// limitLowWater keeps a site's prefetch from taking back the units that a round has moved.
+func (placement *placement) limitLowWater(units int64) int64 {
+	if placement.rounds == nil {
+		return units
+	}
+	return min(units, max(placement.rounds.targetUnits/4, minMemberUnits))
+}
+
+func (pool *Pool) getRounds() *roundState {
+	if pool.placement.rounds == nil {
+		pool.placement.rounds = &roundState{timeoutAt: deadline.Never, dueFraction: firstRoundFraction, targetUnits: protocol.MaxUnits}
+	}
+	rounds := pool.placement.rounds
+	for len(rounds.sites) < len(pool.tree.Cluster.Sites) {
+		rounds.sites = append(rounds.sites, remoteSite{})
+	}
+	return rounds
+}
+
+// followPlacementCall starts to apply a call that is new to this leader. An operator's weights also replace the equal
+// share that a drained site takes back.
+func (pool *Pool) followPlacementCall(now time.Duration) {
+	placement, isDue := &pool.placement, false
+	if sale := pool.Account.GetSale(); sale != placement.sale {
+		call := sale.GetPlacement()
+		isDue = call.TimeMillis != placement.placedAtMillis || !slices.Equal(call.SiteWeights, placement.siteWeights)
+		placement.sale, placement.placedAtMillis, placement.siteWeights = sale, call.TimeMillis, call.SiteWeights
+	}
+	if now >= pool.restoreAt && len(placement.siteWeights) > 0 {
+		isDue, pool.restoreAt = true, deadline.Never
+	}
+	switch {
+	case !isDue || pool.Account.IsDeleted():
+	case pool.IsPrimary():
+		rounds := pool.getRounds()
+		rounds.remainingCallRounds, rounds.awaitsAllSites, rounds.timeoutAt = maxCallRounds, false, deadline.Never
+		placement.nextRoundAt = retry.Align(now + roundInterval) // The call is still on its way to other shards.
+	case pool.getUsedUnits() != 0:
+		pool.sendMemberReport(now)
+	}
+}
+
+// advancePlacement returns the next deadline. Only demand and placement calls start rounds, so an idle pool has none.
+func (pool *Pool) advancePlacement(now time.Duration) time.Duration {
+	placement, rounds := &pool.placement, pool.placement.rounds
+	if pool.Account == nil || pool.Account.IsDeleted() || isPlacementOff {
+		return deadline.Never
+	}
+	if rounds != nil && rounds.timeoutAt != deadline.Never {
+		if now < rounds.timeoutAt && slices.ContainsFunc(rounds.sites, func(site remoteSite) bool { return site.isQueried && !site.hasReported }) {
+			return rounds.timeoutAt
+		}
+		pool.finishRound(now)
+	}
+	if rounds != nil && rounds.remainingCallRounds > 0 {
+		if now < placement.nextRoundAt {
+			return placement.nextRoundAt
+		}
+		if rounds.awaitsAllSites = rounds.awaitsAllSites && !pool.areAllBrokersReachable(); rounds.awaitsAllSites && !pool.isRoundDue(now) {
+			return deadline.AlignUp(now+1, roundInterval) // No event reports that a site is reachable again.
+		}
+		return pool.startRound(now)
+	}
+	if !pool.isRoundDue(now) {
+		return deadline.Never
+	}
+	if pool.IsPrimary() {
+		return pool.startRound(now)
+	}
+	pool.sendMemberReport(now)
+	return deadline.Never
+}
+
+// isRoundDue reports whether the new demand justifies a broker's round, or a member's report.
+func (pool *Pool) isRoundDue(now time.Duration) bool {
+	placement := &pool.placement
+	if placement.newRequestCount < minRoundRequests || now < placement.nextRoundAt || pool.isExhausted || pool.Account.GetFree() == 0 ||
+		len(pool.tree.Cluster.Sites) == 1 {
+		return false
+	}
+	if !pool.IsPrimary() {
+		equalShare := float64(pool.Account.GetKnownLimit()) / float64(len(pool.tree.Cluster.Sites))
+		return placement.newUnits >= equalShare*min(firstRoundFraction, roundFraction/float64(pool.tree.countSharingShards(pool.tree.Shard)))
+	}
+	return placement.newUnits >= pool.getRounds().dueFraction*float64(pool.Account.GetFree()) &&
+		placement.newUnits >= placement.rounds.dueFraction*float64(pool.estimateSiteUnits())
+}
+
+func (pool *Pool) areAllBrokersReachable() bool {
+	for siteIndex := range pool.tree.Cluster.Sites {
+		if siteIndex != pool.tree.GetSiteIndex() && !pool.tree.Peers.IsReachable(pool.tree.Cluster.GetBroker(pool.name, siteIndex)) {
+			return false
+		}
+	}
+	return true
+}
+
+// startRound returns the round's timeout.
+func (pool *Pool) startRound(now time.Duration) time.Duration {
+	placement, rounds := &pool.placement, pool.getRounds()
+	placement.newUnits, placement.newRequestCount, placement.nextRoundAt = 0, 0, retry.Align(now+roundInterval)
+	rounds.timeoutAt = retry.Align(now + roundTimeout)
+	for siteIndex := range rounds.sites {
+		site, broker := &rounds.sites[siteIndex], pool.tree.Cluster.GetBroker(pool.name, siteIndex)
+		site.isQueried, site.hasReported = broker != pool.tree.Shard && !pool.tree.Peers.IsSuspected(broker), false
+		if site.isQueried {
+			pool.sendPlacement(broker, protocol.PlacementMessage{
+				Kind: protocol.PlacementQuery, DemandUnits: placement.demand.GetUnits(now), EchoedDemandUnits: site.demand.GetUnits(now),
+			})
+		}
+	}
+	return rounds.timeoutAt
+}
+
+// listSiteShares counts the units in flight to this site as its own.
+func (pool *Pool) listSiteShares(now time.Duration) siteShares {
+	shares := siteShares{{siteIndex: pool.tree.GetSiteIndex(), freeUnits: float64(pool.estimateSiteUnits()), demandUnits: pool.placement.demand.GetUnits(now)}}
+	for siteIndex, site := range pool.placement.rounds.sites {
+		if site.hasReported {
+			received := pool.Account.GetTotals(pool.tree.Cluster.GetBroker(pool.name, siteIndex)).Received
+			shares[0].freeUnits += float64(max(0, int64(site.sent-received)))
+			shares = append(shares, siteShare{siteIndex: siteIndex, freeUnits: float64(site.freeUnits), demandUnits: site.demand.GetUnits(now)})
+		}
+	}
+	return shares
+}
+
+// finishRound requests this site's deficit from the sites that have reported.
+func (pool *Pool) finishRound(now time.Duration) {
+	placement, rounds, shares := &pool.placement, pool.placement.rounds, pool.listSiteShares(now)
+	followsCall := rounds.remainingCallRounds > 0
+	if len(placement.siteWeights) > 0 {
+		shares.setTargetsByWeight(placement.siteWeights)
+	} else {
+		shares.setTargetsByDemand(followsCall)
+	}
+	rounds.scheduleNextRound(shares)
+	if len(placement.siteWeights) == 0 && !followsCall {
+		shares.limitBurst(placement.demand.GetMeanAge(now))
+	}
+	rounds.targetUnits = roundUnits(shares[0].targetUnits)
+	for _, donor := range shares[1:] {
+		if units := shares.getRequestedUnits(donor); units > 0 {
+			pool.sendPlacement(pool.tree.Cluster.GetBroker(pool.name, donor.siteIndex),
+				protocol.PlacementMessage{Kind: protocol.PlacementRequest, Units: units, TargetUnits: int64(donor.targetUnits)})
+		}
+	}
+}
+
+// scheduleNextRound continues a call's rounds while any site has a deficit, since a query makes a new leader there resume.
+func (rounds *roundState) scheduleNextRound(shares siteShares) {
+	if rounds.timeoutAt, rounds.dueFraction = deadline.Never, roundFraction; shares[0].hasDeficit() {
+		rounds.dueFraction = 0
+	}
+	switch {
+	case rounds.remainingCallRounds == 0:
+	case rounds.remainingCallRounds > 1 && slices.ContainsFunc(shares, siteShare.hasDeficit):
+		rounds.remainingCallRounds--
+	case len(shares) < len(rounds.sites):
+		rounds.remainingCallRounds, rounds.awaitsAllSites = maxCallRounds, true
+	default:
+		rounds.remainingCallRounds = 0
+	}
+}
+
+// HandlePlacement handles a peer's message. hasWaiters says whether requests wait for units at this shard.
+func (pool *Pool) HandlePlacement(now time.Duration, from topology.ShardID, message *protocol.PlacementMessage, hasWaiters bool) {
+	pool.followPlacementCall(now)
+	placement := &pool.placement
+	followsSameCall := message.PlacedAtMillis == placement.placedAtMillis
+	mayDonate := followsSameCall && !hasWaiters && !slices.ContainsFunc(pool.inbound, func(demand inboundDemand) bool { return demand.Waiting > 0 })
+	switch message.Kind {
+	case protocol.PlacementQuery:
+		site := pool.mergeSiteDemand(now, from, message)
+		pool.sendPlacement(from, protocol.PlacementMessage{
+			Kind: protocol.PlacementSiteReport, Units: pool.estimateSiteUnits(), Sent: pool.Account.GetTotals(from).Sent,
+			DemandUnits: placement.demand.GetUnits(now), EchoedDemandUnits: site.demand.GetUnits(now),
+		})
+	case protocol.PlacementSiteReport:
+		// A site that was added after a call learns of it with its first units.
+		site := pool.mergeSiteDemand(now, from, message)
+		site.hasReported, site.freeUnits, site.sent = followsSameCall || message.Units == 0, message.Units, message.Sent
+	case protocol.PlacementRequest:
+		if mayDonate && pool.tree.Peers.IsReachable(from) {
+			pool.donateSurplus(now, from, message)
+		}
+	case protocol.PlacementRecall:
+		if mayDonate && pool.tree.Peers.IsReachable(from) {
+			retainedUnits := max(message.TargetUnits, roundUnits(refillFactor*memberLowWaterSeconds*pool.requestedUnits.GetRate(now)))
+			pool.transferUnits(from, pool.Account.GetFree()-retainedUnits)
+		}
+		if pool.getUsedUnits() != 0 {
+			pool.sendMemberReport(now)
+		}
+	case protocol.PlacementMemberReport:
+		if pool.recordMemberUsage(from, message.Units); message.DemandUnits > 0 {
+			placement.recordDemand(now, message.DemandUnits, minRoundRequests)
+		}
+	}
+}
+
+func (pool *Pool) mergeSiteDemand(now time.Duration, from topology.ShardID, message *protocol.PlacementMessage) *remoteSite {
+	site := &pool.getRounds().sites[from.GetSiteIndex()]
+	site.demand.RaiseUnits(now, message.DemandUnits)
+	pool.placement.demand.RaiseUnits(now, message.EchoedDemandUnits)
+	return site
+}
+
+func (pool *Pool) sendPlacement(to topology.ShardID, message protocol.PlacementMessage) {
+	message.Pool, message.PlacedAtMillis = pool.name, pool.placement.placedAtMillis
+	envelope := pool.tree.Peers.GetEnvelope(to)
+	envelope.Placements = append(envelope.Placements, message)
+}

@@ -1,0 +1,77 @@
+package broker
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
+
+// The steps of spec/placement.md between a broker and its members.
+
+// getUsedUnits returns the net units from a member's broker that are not free. A transfer between the two leaves it unchanged.
+func (pool *Pool) getUsedUnits() int64 {
+	totals := pool.Account.GetTotals(pool.primary)
+	return int64(totals.Received-totals.Sent) - pool.Account.GetFree()
+}
+
+func (pool *Pool) sendMemberReport(now time.Duration) {
+	placement := &pool.placement
+	// The decayed sum is lower if the requests are old.
+	demandUnits := min(placement.newUnits, placement.demand.GetUnits(now))
+	pool.sendPlacement(pool.primary, protocol.PlacementMessage{Kind: protocol.PlacementMemberReport, Units: pool.getUsedUnits(), DemandUnits: demandUnits})
+	placement.newUnits, placement.newRequestCount, placement.nextRoundAt = 0, 0, now+roundInterval
+}
+
+func (pool *Pool) recordMemberUsage(member topology.ShardID, usedUnits int64) {
+	if pool.placement.usedUnits == nil {
+		pool.placement.usedUnits = map[topology.ShardID]int64{}
+	}
+	pool.placement.usedUnits[member] = usedUnits
+}
+
+// estimateMemberUnits returns the free units of a link's peer, or 0 if that is in another site.
+func (pool *Pool) estimateMemberUnits(link *ledger.Link) int64 {
+	if link.Peer.GetSiteIndex() != pool.tree.GetSiteIndex() {
+		return 0
+	}
+	if usedUnits, found := pool.placement.usedUnits[link.Peer]; found {
+		return min(max(0, int64(link.GetRow().Sent-link.GetRow().Received)-usedUnits), link.EstimateMemberUnits())
+	}
+	return link.EstimateMemberUnits()
+}
+
+// estimateSiteUnits returns the free units of a broker and its members.
+func (pool *Pool) estimateSiteUnits() int64 {
+	units := pool.Account.GetFree()
+	for _, link := range pool.Account.GetLinks() {
+		units += pool.estimateMemberUnits(link)
+	}
+	return units
+}
+
+// donateSurplus sends what the broker can spare. It recalls the rest from its members, for the requester's next round.
+func (pool *Pool) donateSurplus(now time.Duration, requester topology.ShardID, request *protocol.PlacementMessage) {
+	pool.getRounds().targetUnits = request.TargetUnits
+	siteUnits, free := pool.estimateSiteUnits(), pool.Account.GetFree()
+	// A broker with less would soon prefetch the same units.
+	prefetchUnits := roundUnits(1.5 * siteHorizonSeconds * pool.getSiteRate(now, &pool.outflow))
+	remainingUnits := max(siteUnits-request.Units, request.TargetUnits, prefetchUnits)
+	if remainingUnits >= siteUnits {
+		return
+	}
+	memberUnits := siteUnits - free
+	if memberUnits <= remainingUnits-max(remainingUnits/4, prefetchUnits) {
+		pool.transferUnits(requester, siteUnits-remainingUnits)
+		return
+	}
+	brokerUnits := max(remainingUnits/2, prefetchUnits)
+	pool.transferUnits(requester, min(siteUnits-remainingUnits, free-brokerUnits))
+	retainedFraction := float64(remainingUnits-brokerUnits) / float64(memberUnits)
+	for _, link := range pool.Account.GetLinks() {
+		if units := pool.estimateMemberUnits(link); units > 0 && !pool.tree.Peers.IsSuspected(link.Peer) {
+			pool.sendPlacement(link.Peer, protocol.PlacementMessage{Kind: protocol.PlacementRecall, TargetUnits: roundUnits(float64(units) * retainedFraction)})
+		}
+	}
+}

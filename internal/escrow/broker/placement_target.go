@@ -1,0 +1,110 @@
+package broker
+
+import (
+	"math"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/escrow/rate"
+)
+
+// The reasons for these values are in journal/placement.md.
+var (
+	// reserveFraction is the part of an equal share of the free units that a site keeps without any demand.
+	reserveFraction = rate.Tune("RESERVE", 0.1)
+	// Demand of a lower mean age than this may be a burst that moves on, so it leaves the other sites a larger reserve.
+	sustainedDemandAge = time.Duration(rate.Tune("AGE", 3500)) * time.Millisecond
+	// The prior counts as much as a demand for this fraction of the free units.
+	priorFraction = rate.Tune("PRIOR", 1.0/128)
+	// noiseUnits is the variance of a site's demand per requested unit.
+	noiseUnits = rate.Tune("NOISE", 1)
+)
+
+// siteShare is one site's row in a placement round.
+type siteShare struct {
+	siteIndex                           int
+	freeUnits, demandUnits, targetUnits float64
+}
+
+// siteShares has the sites that take part in a round. The first is the broker's own.
+type siteShares []siteShare
+
+func (shares siteShares) sumFreeUnits() (units float64) {
+	for _, share := range shares {
+		units += share.freeUnits
+	}
+	return units
+}
+
+// divideUnits sets the targets in proportion to getWeight. If every weight is 0, no unit moves.
+func (shares siteShares) divideUnits(getWeight func(siteShare) float64) {
+	totalUnits, totalWeight := shares.sumFreeUnits(), 0.0
+	for _, share := range shares {
+		totalWeight += getWeight(share)
+	}
+	for index, share := range shares {
+		if shares[index].targetUnits = share.freeUnits; totalWeight > 0 {
+			shares[index].targetUnits = totalUnits * getWeight(share) / totalWeight
+		}
+	}
+}
+
+func (shares siteShares) setTargetsByWeight(weights []int64) {
+	shares.divideUnits(func(share siteShare) float64 { return float64(getSiteWeight(weights, share.siteIndex)) })
+}
+
+// setTargetsByDemand takes the current distribution as its prior, which preserves a creation's weights until demand
+// contradicts them. One standard deviation in the other sites' favour keeps noise from moving units.
+func (shares siteShares) setTargetsByDemand(hasEqualPrior bool) {
+	equalShare := shares.sumFreeUnits() / float64(len(shares))
+	shares.divideUnits(func(share siteShare) float64 {
+		if hasEqualPrior {
+			return share.demandUnits + priorFraction*equalShare
+		}
+		deviation := math.Sqrt(noiseUnits * (share.demandUnits + noiseUnits))
+		if share.siteIndex == shares[0].siteIndex {
+			deviation = -deviation
+		}
+		return max(0, share.demandUnits+deviation) + priorFraction*share.freeUnits
+	})
+	// The sites above the reserve pay for those below it, in proportion to their excess.
+	reserve, excess := reserveFraction*equalShare, 0.0
+	for _, share := range shares {
+		excess += max(0, share.targetUnits-reserve)
+	}
+	for index, share := range shares {
+		if excess > 0 {
+			shares[index].targetUnits = reserve + max(0, share.targetUnits-reserve)/excess*(equalShare-reserve)*float64(len(shares))
+		}
+	}
+}
+
+// limitBurst raises the other sites' targets towards an equal share while the own site's demand is recent.
+func (shares siteShares) limitBurst(demandAge time.Duration) {
+	maturity := min(1, float64(demandAge+1)/float64(sustainedDemandAge+1))
+	reserve := (1 - maturity*maturity) * shares.sumFreeUnits() / float64(len(shares))
+	for index := 1; index < len(shares); index++ {
+		retained := max(0, min(reserve, shares[index].freeUnits)-shares[index].targetUnits)
+		shares[index].targetUnits += retained
+		shares[0].targetUnits -= retained
+	}
+}
+
+// hasDeficit ignores a deficit that is not worth a transfer.
+func (share siteShare) hasDeficit() bool {
+	return share.targetUnits-share.freeUnits >= max(1, share.targetUnits/64)
+}
+
+func (share siteShare) getSurplus() float64 { return max(0, share.freeUnits-share.targetUnits) }
+
+// getRequestedUnits divides the own site's deficit among the donors by their surpluses, so that the concurrent
+// requests of several sites add up to each surplus.
+func (shares siteShares) getRequestedUnits(donor siteShare) int64 {
+	if !shares[0].hasDeficit() || donor.getSurplus() == 0 {
+		return 0
+	}
+	var totalSurplus float64
+	for _, share := range shares {
+		totalSurplus += share.getSurplus()
+	}
+	return roundUnits(math.Ceil((shares[0].targetUnits - shares[0].freeUnits) * donor.getSurplus() / totalSurplus))
+}
