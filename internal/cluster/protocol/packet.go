@@ -188,6 +188,8 @@ type Demand struct {
 	RequestsCount bool
 	// Claims are the parts of Waiting that carts and starved requests lack, in the order of their ranks.
 	Claims []UnitClaim
+	// NewDemandUnits makes a member's demand also a PlacementMemberReport.
+	NewDemandUnits float64
 }
 
 // PlacementKind selects the meaning of a PlacementMessage.
@@ -195,8 +197,8 @@ type PlacementKind uint8
 
 // Placement kinds. The comment lists the fields that each one sets.
 const (
-	PlacementQuery        PlacementKind = iota // Between brokers: DemandUnits, EchoedDemandUnits.
-	PlacementSiteReport                        // The response: also Units, the site's free ones, and Sent.
+	PlacementQuery        PlacementKind = iota // Between brokers: Units (the site's free ones), DemandUnits, EchoedDemandUnits.
+	PlacementSiteReport                        // The response: also Sent.
 	PlacementRequest                           // Asks a broker for Units, of those that its site has above TargetUnits.
 	PlacementRecall                            // Asks a member for its units above TargetUnits.
 	PlacementMemberReport                      // DemandUnits since the last one, and Units: the net units from the broker that are not free.

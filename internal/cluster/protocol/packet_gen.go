@@ -148,8 +148,8 @@ func (z CountReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Direction))
 	o = msgp.AppendInt64(o, z.Waiting)
@@ -167,6 +167,7 @@ func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendFloat64(o, z.NewDemandUnits)
 	return
 }
 
@@ -280,6 +281,14 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NewDemandUnits, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NewDemandUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -298,6 +307,7 @@ func (z *Demand) Msgsize() (s int) {
 	for za0001 := range z.Claims {
 		s += z.Claims[za0001].Msgsize()
 	}
+	s += msgp.Float64Size
 	return
 }
 

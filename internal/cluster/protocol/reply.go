@@ -9,6 +9,7 @@ func (envelope *Envelope) RequiresReply() bool {
 		slices.ContainsFunc(envelope.LeaseGrants, func(grant LeaseGrant) bool { return grant.RequestsAck }) ||
 		slices.ContainsFunc(envelope.Transfers, func(transfer Transfer) bool { return !transfer.IsReply }) ||
 		slices.ContainsFunc(envelope.Demands, func(demand Demand) bool { return demand.Waiting > 0 }) ||
+		slices.ContainsFunc(envelope.Placements, func(message PlacementMessage) bool { return message.Kind == PlacementQuery }) ||
 		slices.ContainsFunc(envelope.PoolNotices, PoolNotice.isRequest) ||
 		slices.ContainsFunc(envelope.Handoffs, Handoff.isRequest)
 }

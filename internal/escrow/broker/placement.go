@@ -16,11 +16,14 @@ var (
 	// roundInterval is the least time between the starts of a broker's rounds, and between a member's reports.
 	roundInterval = 500 * time.Millisecond
 	roundTimeout  = time.Second
-	// minRoundRequests is the number of new requests that a round or a member's report needs.
-	minRoundRequests = int(rate.Tune("EVENTS", 8))
+	// minRoundUnits is the least new demand that a round or a member's report needs.
+	minRoundUnits = rate.Tune("UNITS", 24)
 	// A round is due once the new demand is this fraction of the site's free units. The first one is due earlier.
 	roundFraction      = rate.Tune("FRACTION", 1.0/8)
-	firstRoundFraction = 1.0 / 64
+	firstRoundFraction = rate.Tune("FIRST", 1.0/8)
+	minReportUnits     = 64.0
+	repeatFraction     = rate.Tune("FOLLOW", 1.0/128)
+	skipsWithdrawal    = rate.Tune("SKIP", 1) == 1
 	// maxCallRounds bounds the rounds after a placement call, whose targets a selling pool may never meet.
 	maxCallRounds  = 10
 	isPlacementOff = rate.Tune("OFF", 0) == 1
@@ -35,10 +38,9 @@ type placement struct {
 
 	// demand is the whole site's at a broker.
 	demand rate.History
-	// newUnits and newRequestCount are the demand since the last round or member report. The next is due from nextRoundAt.
-	newUnits        float64
-	newRequestCount int
-	nextRoundAt     time.Duration
+	// newUnits is the demand since the last round or member report. The next is due from nextRoundAt.
+	newUnits    float64
+	nextRoundAt time.Duration
 	// usedUnits holds the Units of each member's latest report.
 	usedUnits map[topology.ShardID]int64
 	// rounds is nil until the shard takes part in one.
@@ -66,10 +68,16 @@ type remoteSite struct {
 	sent                   uint64
 }
 
-func (placement *placement) recordDemand(now time.Duration, units float64, requestCount int) {
+func (placement *placement) recordDemand(now time.Duration, units float64) {
 	placement.demand.AddUnits(now, units)
 	placement.newUnits += units
-	placement.newRequestCount += requestCount
+}
+
+// takeNewDemand starts the interval to the next round or report. It discounts old requests.
+func (placement *placement) takeNewDemand(now time.Duration) float64 {
+	units := min(placement.newUnits, placement.demand.GetUnits(now))
+	placement.newUnits, placement.nextRoundAt = 0, retry.Align(now+roundInterval)
+	return units
 }
 
 // limitLowWater keeps a site's prefetch from taking back the units that a round has moved.
@@ -148,13 +156,15 @@ func (pool *Pool) advancePlacement(now time.Duration) time.Duration {
 // isRoundDue reports whether the new demand justifies a broker's round, or a member's report.
 func (pool *Pool) isRoundDue(now time.Duration) bool {
 	placement := &pool.placement
-	if placement.newRequestCount < minRoundRequests || now < placement.nextRoundAt || pool.isExhausted || pool.Account.GetFree() == 0 ||
+	if placement.newUnits < minRoundUnits || now < placement.nextRoundAt || pool.isExhausted || pool.Account.GetFree() == 0 ||
 		len(pool.tree.Cluster.Sites) == 1 {
 		return false
 	}
 	if !pool.IsPrimary() {
 		equalShare := float64(pool.Account.GetKnownLimit()) / float64(len(pool.tree.Cluster.Sites))
-		return placement.newUnits >= equalShare*min(firstRoundFraction, roundFraction/float64(pool.tree.countSharingShards(pool.tree.Shard)))
+		// A member with fewer free units soon asks for a refill, which carries the report.
+		return float64(pool.Account.GetFree()) > placement.newUnits &&
+			placement.newUnits >= max(minReportUnits, min(placement.demand.GetUnits(now)*3/4, equalShare/16), equalShare*roundFraction/float64(max(8, pool.tree.countSharingShards(pool.tree.Shard))))
 	}
 	return placement.newUnits >= pool.getRounds().dueFraction*float64(pool.Account.GetFree()) &&
 		placement.newUnits >= placement.rounds.dueFraction*float64(pool.estimateSiteUnits())
@@ -172,14 +182,15 @@ func (pool *Pool) areAllBrokersReachable() bool {
 // startRound returns the round's timeout.
 func (pool *Pool) startRound(now time.Duration) time.Duration {
 	placement, rounds := &pool.placement, pool.getRounds()
-	placement.newUnits, placement.newRequestCount, placement.nextRoundAt = 0, 0, retry.Align(now+roundInterval)
+	placement.takeNewDemand(now)
 	rounds.timeoutAt = retry.Align(now + roundTimeout)
+	siteUnits := pool.estimateSiteUnits()
 	for siteIndex := range rounds.sites {
 		site, broker := &rounds.sites[siteIndex], pool.tree.Cluster.GetBroker(pool.name, siteIndex)
 		site.isQueried, site.hasReported = broker != pool.tree.Shard && !pool.tree.Peers.IsSuspected(broker), false
 		if site.isQueried {
 			pool.sendPlacement(broker, protocol.PlacementMessage{
-				Kind: protocol.PlacementQuery, DemandUnits: placement.demand.GetUnits(now), EchoedDemandUnits: site.demand.GetUnits(now),
+				Kind: protocol.PlacementQuery, Units: siteUnits, DemandUnits: placement.demand.GetUnits(now), EchoedDemandUnits: site.demand.GetUnits(now),
 			})
 		}
 	}
@@ -208,7 +219,12 @@ func (pool *Pool) finishRound(now time.Duration) {
 	} else {
 		shares.setTargetsByDemand(followsCall)
 	}
-	rounds.scheduleNextRound(shares)
+	rounds.countCallRound(shares)
+	// A donor that owes over a third of its units may have to recall some from its members, which takes another round.
+	rounds.timeoutAt, rounds.dueFraction = deadline.Never, roundFraction
+	if slices.ContainsFunc(shares[1:], func(donor siteShare) bool { return float64(shares.getRequestedUnits(donor)) > donor.freeUnits/3 }) {
+		rounds.dueFraction = repeatFraction
+	}
 	if len(placement.siteWeights) == 0 && !followsCall {
 		shares.limitBurst(placement.demand.GetMeanAge(now))
 	}
@@ -221,11 +237,8 @@ func (pool *Pool) finishRound(now time.Duration) {
 	}
 }
 
-// scheduleNextRound continues a call's rounds while any site has a deficit, since a query makes a new leader there resume.
-func (rounds *roundState) scheduleNextRound(shares siteShares) {
-	if rounds.timeoutAt, rounds.dueFraction = deadline.Never, roundFraction; shares[0].hasDeficit() {
-		rounds.dueFraction = 0
-	}
+// countCallRound continues a call's rounds while any site has a deficit, since a query makes a new leader there resume.
+func (rounds *roundState) countCallRound(shares siteShares) {
 	switch {
 	case rounds.remainingCallRounds == 0:
 	case rounds.remainingCallRounds > 1 && slices.ContainsFunc(shares, siteShare.hasDeficit):
@@ -245,9 +258,12 @@ func (pool *Pool) HandlePlacement(now time.Duration, from topology.ShardID, mess
 	mayDonate := followsSameCall && !hasWaiters && !slices.ContainsFunc(pool.inbound, func(demand inboundDemand) bool { return demand.Waiting > 0 })
 	switch message.Kind {
 	case protocol.PlacementQuery:
-		site := pool.mergeSiteDemand(now, from, message)
+		site, siteUnits := pool.mergeSiteDemand(now, from, message), pool.estimateSiteUnits()
+		if float64(siteUnits)*message.DemandUnits > float64(message.Units)*placement.demand.GetUnits(now) {
+			placement.newUnits = 0 // The site that runs out first starts the rounds.
+		}
 		pool.sendPlacement(from, protocol.PlacementMessage{
-			Kind: protocol.PlacementSiteReport, Units: pool.estimateSiteUnits(), Sent: pool.Account.GetTotals(from).Sent,
+			Kind: protocol.PlacementSiteReport, Units: siteUnits, Sent: pool.Account.GetTotals(from).Sent,
 			DemandUnits: placement.demand.GetUnits(now), EchoedDemandUnits: site.demand.GetUnits(now),
 		})
 	case protocol.PlacementSiteReport:
@@ -267,9 +283,7 @@ func (pool *Pool) HandlePlacement(now time.Duration, from topology.ShardID, mess
 			pool.sendMemberReport(now)
 		}
 	case protocol.PlacementMemberReport:
-		if pool.recordMemberUsage(from, message.Units); message.DemandUnits > 0 {
-			placement.recordDemand(now, message.DemandUnits, minRoundRequests)
-		}
+		pool.mergeMemberReport(now, from, message.Units, message.DemandUnits)
 	}
 }
 

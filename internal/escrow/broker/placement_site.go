@@ -17,14 +17,13 @@ func (pool *Pool) getUsedUnits() int64 {
 }
 
 func (pool *Pool) sendMemberReport(now time.Duration) {
-	placement := &pool.placement
-	// The decayed sum is lower if the requests are old.
-	demandUnits := min(placement.newUnits, placement.demand.GetUnits(now))
-	pool.sendPlacement(pool.primary, protocol.PlacementMessage{Kind: protocol.PlacementMemberReport, Units: pool.getUsedUnits(), DemandUnits: demandUnits})
-	placement.newUnits, placement.newRequestCount, placement.nextRoundAt = 0, 0, now+roundInterval
+	pool.sendPlacement(pool.primary, protocol.PlacementMessage{
+		Kind: protocol.PlacementMemberReport, Units: pool.getUsedUnits(), DemandUnits: pool.placement.takeNewDemand(now),
+	})
 }
 
-func (pool *Pool) recordMemberUsage(member topology.ShardID, usedUnits int64) {
+func (pool *Pool) mergeMemberReport(now time.Duration, member topology.ShardID, usedUnits int64, demandUnits float64) {
+	pool.placement.recordDemand(now, demandUnits)
 	if pool.placement.usedUnits == nil {
 		pool.placement.usedUnits = map[topology.ShardID]int64{}
 	}
@@ -62,7 +61,7 @@ func (pool *Pool) donateSurplus(now time.Duration, requester topology.ShardID, r
 		return
 	}
 	memberUnits := siteUnits - free
-	if memberUnits <= remainingUnits-max(remainingUnits/4, prefetchUnits) {
+	if memberUnits <= remainingUnits-max(remainingUnits/8, prefetchUnits) {
 		pool.transferUnits(requester, siteUnits-remainingUnits)
 		return
 	}

@@ -16,7 +16,7 @@ var (
 	// The prior counts as much as a demand for this fraction of the free units.
 	priorFraction = rate.Tune("PRIOR", 1.0/128)
 	// noiseUnits is the variance of a site's demand per requested unit.
-	noiseUnits = rate.Tune("NOISE", 1)
+	noiseUnits = rate.Tune("NOISE", 4)
 )
 
 // siteShare is one site's row in a placement round.
