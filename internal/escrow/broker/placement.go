@@ -12,21 +12,17 @@ import (
 )
 
 // The reasons for these values are in journal/placement.md.
-var (
+const (
 	// roundInterval is the least time between the starts of a broker's rounds, and between a member's reports.
 	roundInterval = 500 * time.Millisecond
 	roundTimeout  = time.Second
-	// minRoundUnits is the least new demand that a round or a member's report needs.
-	minRoundUnits = rate.Tune("UNITS", 24)
-	// A round is due once the new demand is this fraction of the site's free units. The first one is due earlier.
-	roundFraction      = rate.Tune("FRACTION", 1.0/8)
-	firstRoundFraction = rate.Tune("FIRST", 1.0/8)
-	minReportUnits     = 64.0
-	repeatFraction     = rate.Tune("FOLLOW", 1.0/128)
-	skipsWithdrawal    = rate.Tune("SKIP", 1) == 1
+	// A round is due once the new demand is minRoundUnits, and one of these fractions of the site's free units.
+	minRoundUnits      = 24
+	firstRoundFraction = 1.0 / 32
+	roundFraction      = 1.0 / 4
+	repeatFraction     = 1.0 / 128
 	// maxCallRounds bounds the rounds after a placement call, whose targets a selling pool may never meet.
-	maxCallRounds  = 10
-	isPlacementOff = rate.Tune("OFF", 0) == 1
+	maxCallRounds = 10
 )
 
 // placement keeps each site's free units in proportion to its demand, or to an operator's weights: see spec/placement.md.
@@ -125,7 +121,7 @@ func (pool *Pool) followPlacementCall(now time.Duration) {
 // advancePlacement returns the next deadline. Only demand and placement calls start rounds, so an idle pool has none.
 func (pool *Pool) advancePlacement(now time.Duration) time.Duration {
 	placement, rounds := &pool.placement, pool.placement.rounds
-	if pool.Account == nil || pool.Account.IsDeleted() || isPlacementOff {
+	if pool.Account == nil || pool.Account.IsDeleted() {
 		return deadline.Never
 	}
 	if rounds != nil && rounds.timeoutAt != deadline.Never {
@@ -161,10 +157,7 @@ func (pool *Pool) isRoundDue(now time.Duration) bool {
 		return false
 	}
 	if !pool.IsPrimary() {
-		equalShare := float64(pool.Account.GetKnownLimit()) / float64(len(pool.tree.Cluster.Sites))
-		// A member with fewer free units soon asks for a refill, which carries the report.
-		return float64(pool.Account.GetFree()) > placement.newUnits &&
-			placement.newUnits >= max(minReportUnits, min(placement.demand.GetUnits(now)*3/4, equalShare/16), equalShare*roundFraction/float64(max(8, pool.tree.countSharingShards(pool.tree.Shard))))
+		return pool.isMemberReportDue(now)
 	}
 	return placement.newUnits >= pool.getRounds().dueFraction*float64(pool.Account.GetFree()) &&
 		placement.newUnits >= placement.rounds.dueFraction*float64(pool.estimateSiteUnits())

@@ -16,6 +16,19 @@ func (pool *Pool) getUsedUnits() int64 {
 	return int64(totals.Received-totals.Sent) - pool.Account.GetFree()
 }
 
+// isMemberReportDue starts at an eighth of a member's equal part, and doubles that up to a 32nd of its site's. A member
+// with few free units sends none, because its next demand for a refill carries the report.
+func (pool *Pool) isMemberReportDue(now time.Duration) bool {
+	const minReportUnits = 64
+	newUnits := pool.placement.newUnits
+	if newUnits < minReportUnits || float64(pool.Account.GetFree()) <= newUnits {
+		return false
+	}
+	equalShare := float64(pool.Account.GetKnownLimit()) / float64(len(pool.tree.Cluster.Sites))
+	equalPart := equalShare / float64(max(8, pool.tree.countSharingShards(pool.tree.Shard)))
+	return newUnits >= equalPart/8 && newUnits >= min(pool.placement.demand.GetUnits(now)/2, equalShare/32)
+}
+
 func (pool *Pool) sendMemberReport(now time.Duration) {
 	pool.sendPlacement(pool.primary, protocol.PlacementMessage{
 		Kind: protocol.PlacementMemberReport, Units: pool.getUsedUnits(), DemandUnits: pool.placement.takeNewDemand(now),

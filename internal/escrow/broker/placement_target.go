@@ -3,20 +3,18 @@ package broker
 import (
 	"math"
 	"time"
-
-	"github.com/escrowd/escrowd/internal/escrow/rate"
 )
 
 // The reasons for these values are in journal/placement.md.
-var (
+const (
 	// reserveFraction is the part of an equal share of the free units that a site keeps without any demand.
-	reserveFraction = rate.Tune("RESERVE", 0.1)
+	reserveFraction = 0.1
 	// Demand of a lower mean age than this may be a burst that moves on, so it leaves the other sites a larger reserve.
-	sustainedDemandAge = time.Duration(rate.Tune("AGE", 3500)) * time.Millisecond
+	sustainedDemandAge = 3500 * time.Millisecond
 	// The prior counts as much as a demand for this fraction of the free units.
-	priorFraction = rate.Tune("PRIOR", 1.0/128)
+	priorFraction = 1.0 / 128
 	// noiseUnits is the variance of a site's demand per requested unit.
-	noiseUnits = rate.Tune("NOISE", 4)
+	noiseUnits = 4
 )
 
 // siteShare is one site's row in a placement round.

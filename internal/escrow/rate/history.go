@@ -6,7 +6,7 @@ import (
 )
 
 // historyTimeConstant lets a sale of an hour accumulate enough requests to compare sites: see journal/placement.md.
-var historyTimeConstant = time.Duration(Tune("TAU", 120)) * time.Second
+const historyTimeConstant = 2 * time.Minute
 
 // History is an exponentially decaying sum of requested units. Its zero value is empty.
 type History struct {
