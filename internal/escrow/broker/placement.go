@@ -18,7 +18,7 @@ const (
 	roundTimeout  = time.Second
 	// A round is due once the new demand is minRoundUnits, and one of these fractions of the site's free units.
 	minRoundUnits      = 24
-	firstRoundFraction = 1.0 / 32
+	firstRoundFraction = 1.0 / 16
 	roundFraction      = 1.0 / 4
 	repeatFraction     = 1.0 / 128
 	// maxCallRounds bounds the rounds after a placement call, whose targets a selling pool may never meet.
