@@ -26,6 +26,7 @@ var exampleBodies = map[string]string{
 	"createPool": `{"limit":10,"site_weights":{"fra":2}}`,
 	"openPool":   `{"id":"a"}`,
 	"closePool":  `{"id":"a"}`,
+	"placePool":  `{"id":"a","site_weights":{"fra":2}}`,
 	"applyFault": `{"action":"cut","sites":["fra","nyc"]}`,
 	"adjustPool": `{"id":"a","delta":-1}`,
 	"batch": `{"requests":[{"op":"grant","id":"a","pool":"show","quantity":1},{"op":"release","grant_id":"a"},` +

@@ -1,0 +1,69 @@
+# Keeping the units where the buyers are
+
+## Problem
+
+A site fetched rights only when it had about a second of demand left. A cut therefore found the units in the idle sites: in
+`single-site-cut`, the only buying site sold 5% of the remaining seats.
+
+## Design
+
+[spec/placement.md](../spec/placement.md) has the protocol. A prototype let each donor balance against the requester alone, without replies. That cannot
+reach an operator's exact shares, so one round with a view of all sites serves both demand and weights. Members had to report too: half of a site's units
+are theirs, and a broker may see none of its site's requests. A placement call is a third kind of sale call, so it needed no second broadcast.
+
+## Results
+
+Simulated with `BenchmarkCuts`, seed 1. Cells are the units granted during the cut, in percent of an ideal counter's. The last five
+workloads were written before any tuning, but were then used to choose the noise term and the time constant, so they are no longer independent of those two.
+The real processes ran once each, on a heavily loaded machine.
+
+| Workload | Before | After | After, real processes |
+| --- | --- | --- | --- |
+| `single-site-cut` | 5.4 | 91.3 | 91.4 |
+| The same with hashed ids on 20 shards per site | 5.2 | 91.2 | |
+| `regional-tour` | 93.3 | 99.4 | 99.3 |
+| `moving-into-cut` | 88.8 | 85.0 | 84.7 |
+| `opening-during-cut`; after a placement call | 30.8 | 30.8; 100 | 100 after the call |
+| `regional-venues` | 89.4 | 96.9 | 94.9 |
+| `regional-flash` | 70.8 | 80.9 | |
+| `regional-hour` | 71.0 | 99.5 | |
+| `moving-hour` | 82.3 | **67.5** | |
+| `moving-late` | 48.7 | **7.5** | |
+
+`moving-late` is the price of the first row. Until its cut it looks like `single-site-cut`, and a site that holds 85% leaves under 4% to each other one.
+`moving-into-cut` suffers little only because its first burst is 3.5 s old at the cut, and because over half of its traffic is even.
+
+## Alternatives
+
+The commit "Place free rights by demand or by an operator's weights, with the alternatives as switches" selects these by environment variables.
+Each row changes one value of that commit, whose rounds are more frequent than the final ones.
+
+| Variant | `single-site-cut` | `regional-tour` | `moving-into-cut` |
+| --- | --- | --- | --- |
+| A reserve of 0.1 equal shares, larger for recent demand | 91.3 | 100.0 | 83.0 |
+| No larger reserve for recent demand | 90.0 | 99.9 | 68.8 |
+| A reserve of 0.25 | 78.2 | 99.9 | 83.0 |
+| A reserve of 0.5 | 58.9 | 100.0 | 83.0 |
+
+| Time constant; variance per unit | `regional-venues` | `regional-hour` | `moving-hour` |
+| --- | --- | --- | --- |
+| 20 s; 16 | 91.5 | 55.0 | 86.3 |
+| 2 min; 16 | 91.9 | 98.4 | 60.1 |
+| 10 min; 16 | 92.0 | 99.5 | 49.2 |
+| **2 min; 4** | 97.2 | 99.0 | 71.6 |
+
+## Messages
+
+`TestMessagesPerResponseDoNotGrowWithTheCluster` allows 0.5 messages per response, and had 0.49 on 40 shards per site. The first version needed 0.74.
+The guess that members' reports were the cause was wrong: two thirds were queries and their replies.
+
+| Change, cumulative | Messages |
+| --- | --- |
+| A demand for a refill carries the member's report | 0.70 |
+| A later first round, rarer repeats and reports, and no withdrawal of a refused demand at another site (0.02 by itself) | 0.56 |
+| Larger refills from large pools (0.04 by itself), and no round at a site that runs out later than the one that queried it | 0.51 |
+| A repeat only when a donor must recall units | 0.48 |
+| A round after a quarter of the site's units, not an eighth | 0.46 |
+| The first round after a sixteenth, so that slower sales are placed too (a 32nd gave 0.51) | 0.49 |
+
+A query first did not count as a message that requires a reply. A broker then never suspected a cut-off site, and repeated its rounds for the whole cut.
