@@ -67,3 +67,17 @@ The guess that members' reports were the cause was wrong: two thirds were querie
 | The first round after a sixteenth, so that slower sales are placed too (a 32nd gave 0.51) | 0.49 |
 
 A query first did not count as a message that requires a reply. A broker then never suspected a cut-off site, and repeated its rounds for the whole cut.
+
+## Without faults
+
+`BenchmarkWorkloads` ran `onsale-15`, `checkout-holds`, `small-pools`, `cart-churn`, `resale-churn` and `moving-hot-spot`, with both kinds of ids. Packets and fsyncs
+per response rose by at most 3%. CPU time was not measured. These p99s, in ms for seeds 1 to 3, rose by over 10% in some run. Their causes were not investigated.
+
+| Calls | Before | After |
+| --- | --- | --- |
+| `moving-hot-spot`: refusals. Those from 1 s after the sell-out stay at 8 | 11, 30, 30 | 23, 144, 142 |
+| Its releases | 124, 133, 141 | 146, 146, 155 |
+| Its last stream, which sells the show out | 149, 82, 229 | 154, 132, 100 |
+| `resale-churn` with hashed ids: refusals | 98, 97, 95 | 112, 102, 100 |
+| Its late refusals | 86, 86, 85 | 96, 93, 85 |
+| Its attempts with seats | 111, 105, 110 | 118, 121, 108 |
