@@ -19,10 +19,11 @@ const (
 	limitColumn    = "limit"
 	opensAtColumn  = "opensat"
 	timeZoneColumn = "timezone"
+	weightsColumn  = "siteweights"
 )
 
 var (
-	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn}
+	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn, weightsColumn}
 
 	numberLikePattern  = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
 	splitNumberPattern = regexp.MustCompile(`^\d{1,3},0\d\d$`)

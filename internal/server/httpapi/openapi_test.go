@@ -30,6 +30,7 @@ var exampleBodies = map[string]string{
 	"applyFault":      `{"action":"cut","sites":["fra","nyc"]}`,
 	"adjustPool":      `{"id":"a","delta":-1}`,
 	"runRecoveryStep": encodeRecoveryStep(),
+	"placePool":       `{"id":"a","site_weights":{"fra":2}}`,
 	"batch": `{"requests":[{"op":"grant","id":"a","pool":"show","quantity":1},{"op":"release","grant_id":"a"},` +
 		`{"op":"grant","id":"b","items":[{"pool":"show","quantity":1}]},{"op":"extend","grant_id":"b","id":"e","ttl_ms":1},` +
 		`{"op":"confirm","grant_id":"a"},{"op":"cancel","grant_id":"a"}]}`,
