@@ -114,11 +114,16 @@ func encodeGrant(grant client.Grant, err error) record.Response {
 }
 
 func encodeResponse(status int, body record.Body, isReplayed bool, err error) record.Response {
+	var detail string
 	if problem, isProblem := errors.AsType[*client.Error](err); isProblem {
 		status, body, isReplayed = problem.Status, record.Body{Code: problem.Code, Reason: problem.Reason, Pool: problem.Pool}, problem.Replayed
+		detail = problem.Detail
 	} else if err != nil {
 		return record.Response{Error: err.Error()}
 	}
-	encoded, _ := json.Marshal(body)
+	encoded, _ := json.Marshal(struct {
+		record.Body
+		Detail string `json:"detail,omitzero"`
+	}{body, detail})
 	return record.Response{Status: status, Body: string(encoded), IsReplayed: isReplayed, IsReencoded: true}
 }
