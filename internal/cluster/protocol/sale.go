@@ -66,6 +66,11 @@ func CompareSaleCalls(left, right SaleCall) int {
 	return cmp.Or(cmp.Compare(left.TimeMillis, right.TimeMillis), cmp.Compare(left.Shard, right.Shard), bytes.Compare(left.IDHash[:], right.IDHash[:]))
 }
 
+// AreSaleCallsEqual need not compare the parameters, since a shard stamps an id once.
+func AreSaleCallsEqual(left, right SaleCall) bool {
+	return CompareSaleCalls(left, right) == 0 && left.IsApplied == right.IsApplied
+}
+
 // SaleStatus is the part of a Sale that is in force.
 type SaleStatus struct {
 	OpensAtMillis int64

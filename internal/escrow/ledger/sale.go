@@ -139,12 +139,7 @@ func (pool *Pool) MergeSale(other *protocol.Sale) {
 		isRepeat, isKept[call.IDHash] = isKept[call.IDHash], true
 		return isRepeat
 	})
-	if own := pool.saleRow.sale; own == nil || own.OpensAtMillis != merged.OpensAtMillis || !slices.EqualFunc(own.Calls, merged.Calls, areSaleCallsEqual) {
+	if own := pool.saleRow.sale; own == nil || own.OpensAtMillis != merged.OpensAtMillis || !slices.EqualFunc(own.Calls, merged.Calls, protocol.AreSaleCallsEqual) {
 		pool.putSaleRow(saleRow{pool.saleRow.isAnnouncing, merged})
 	}
-}
-
-// areSaleCallsEqual need not compare the parameters, since a shard stamps an id once.
-func areSaleCallsEqual(left, right protocol.SaleCall) bool {
-	return protocol.CompareSaleCalls(left, right) == 0 && left.IsApplied == right.IsApplied
 }

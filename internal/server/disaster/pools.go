@@ -125,7 +125,7 @@ func (s *settlement) addPart(shard topology.ShardID, phase protocol.RecoveryPhas
 
 func (pool *poolSum) addSale(sale *protocol.Sale) {
 	if sale != nil && !slices.ContainsFunc(pool.Sales, func(known protocol.Sale) bool {
-		return known.OpensAtMillis == sale.OpensAtMillis && slices.Equal(known.Calls, sale.Calls)
+		return known.OpensAtMillis == sale.OpensAtMillis && slices.EqualFunc(known.Calls, sale.Calls, protocol.AreSaleCallsEqual)
 	}) {
 		pool.Sales = append(pool.Sales, *sale)
 	}
