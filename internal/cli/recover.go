@@ -33,7 +33,7 @@ It is safe to interrupt and to repeat. See docs/runbook.md#recover-and-settle.`
 	var siteNames []string
 	var options disaster.RecoverOptions
 	command.Flags().StringSliceVar(&siteNames, "site", nil, "recover every stopped shard of this `site`")
-	command.Flags().BoolVar(&options.IsForced, "force", false, "also retire shards that serve; omit it from a repeat")
+	command.Flags().BoolVar(&options.IsForced, "force", false, "also retire shards that serve; omit it once their new incarnations have started")
 	command.Flags().BoolVar(&options.AcceptsLoss, "accept-loss", false, "continue although a shard's latest off-site copy is missing, or its logs have diverged")
 	backupPath := command.Flags().String("from", "", "also consider the backup in this `directory`")
 	group.AddCommand(bindConfigEdit(command, func(command *cobra.Command, file *config.File, arguments []string) (err error) {

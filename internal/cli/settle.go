@@ -55,6 +55,9 @@ func readRecordedCalls(path string, cluster *topology.Cluster) (calls []disaster
 	if err != nil {
 		return nil, fmt.Errorf("--calls: %w", err)
 	}
+	if len(bytes.TrimSpace(content)) == 0 {
+		return nil, fmt.Errorf("--calls=%q is empty, as after a failed export; if the shop has sent no write in that time, list any earlier one", path)
+	}
 	for index, line := range bytes.Split(content, []byte("\n")) {
 		if len(bytes.TrimSpace(line)) == 0 {
 			continue

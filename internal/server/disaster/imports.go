@@ -160,6 +160,27 @@ func (s *settlement) planCalls(calls []RecordedCall) (imports []*plannedImport, 
 	return imports, nil
 }
 
+// checkOwnGrants fails if a new incarnation lacks an acknowledged grant whose id names it, which no import can add.
+func (s *settlement) checkOwnGrants() error {
+	var checks []*plannedImport
+	for _, call := range s.options.Calls {
+		request := &call.Request
+		home, err := s.Cluster.GetHomeShard(request.ID)
+		if err == nil && s.isFrozen(home) && request.Operation == protocol.OperationGrant && !call.IsUncertain() &&
+			strings.HasPrefix(request.ID, s.Cluster.FormatIDPrefix(home)) && !s.getPool(request.ListItems()[0].Pool).IsDeleted {
+			checks = append(checks, newImport(home, call))
+		}
+	}
+	err := s.sendImports(checks, true)
+	for _, check := range checks {
+		if check.result.AddedCount > 0 {
+			return fmt.Errorf("line=%d: id=%q names the new incarnation, which has not decided it, so the configuration lacked an earlier recovery; run `escrowd cluster recover --site %s --force` first",
+				check.lineNumbers[0], check.ID, s.Cluster.Sites[check.shard.GetSiteIndex()].Name)
+		}
+	}
+	return err
+}
+
 // planHolds adds an import without calls for each other inherited hold.
 func (s *settlement) planHolds(imports []*plannedImport) ([]*plannedImport, error) {
 	isPlanned := map[string]bool{}

@@ -15,7 +15,7 @@ const stoppedShardTimeout = 3 * time.Second
 // RecoverOptions are the parameters of Recover.
 type RecoverOptions struct {
 	Shards []topology.ShardID
-	// IsForced retires Shards whether or not they serve.
+	// IsForced retires Shards whether or not they serve, unless their recovery is pending.
 	IsForced bool
 	// Sources compete with the record logs on the nodes.
 	Sources []Source
@@ -73,9 +73,9 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards []topology.Sh
 		return options.IsPending && c.Cluster.CountRecoveries() > 0 && c.Cluster.GetRecoveryNumber(shard) == c.Cluster.CountRecoveries()
 	}
 	shards = slices.DeleteFunc(c.Cluster.ListShards(), func(shard topology.ShardID) bool { return !isPending(shard) && !slices.Contains(options.Shards, shard) })
-	retired := options.Shards
+	retired := slices.DeleteFunc(slices.Clone(shards), isPending)
 	if err = c.surveyNodes(false); err == nil && !options.IsForced {
-		retired, err = c.listStoppedShards(slices.DeleteFunc(slices.Clone(shards), isPending), stoppedShardTimeout, nil)
+		retired, err = c.listStoppedShards(retired, stoppedShardTimeout, nil)
 	}
 	if err != nil || len(retired) == 0 {
 		return shards, err

@@ -109,6 +109,9 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 	if err == nil {
 		imports, err = s.planHolds(append(creations, imports...))
 	}
+	if err == nil {
+		err = s.checkOwnGrants()
+	}
 	if s.options.AssumesSold {
 		for _, planned := range imports {
 			planned.HoldAction = protocol.HoldConfirm

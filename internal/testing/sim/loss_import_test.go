@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"reflect"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/disaster"
 )
 
@@ -60,4 +62,30 @@ func TestSettlementRefusesADeletionThatAnIntactOriginLacks(t *testing.T) {
 	deletion := protocol.ImportedCall{Request: protocol.Request{Operation: protocol.OperationDeletePool, Pool: showPool}}
 	_, err := scenario.Settle(disaster.SettleOptions{Calls: []disaster.RecordedCall{{ImportedCall: deletion, LineNumber: 1}}})
 	scenario.require(err != nil && strings.Contains(err.Error(), "was not deleted"), "err=%v, expected a conflict", err)
+}
+
+// A configuration from an old backup lacks the later recoveries, so a restore uses one of their numbers again.
+func TestSettlementRefusesAGrantOfAnEarlierIncarnationWithTheSameNumber(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 2, false)
+	scenario.replaceSite(lostSite)
+	shards := scenario.listSiteShards(lostSite)
+	options := disaster.SettleOptions{IsDryRun: true, Calls: []disaster.RecordedCall{{ImportedCall: protocol.ImportedCall{Request: makeGrant(scenario.MakeShardID(shards[0]), 1)}}}}
+	_, err := scenario.Settle(options)
+	scenario.require(err != nil && strings.Contains(err.Error(), "--force"), "err=%v, expected the advice to recover again", err)
+	_, err = scenario.Recover(disaster.RecoverOptions{Shards: shards, IsForced: true})
+	scenario.require(err == nil && scenario.settle(options).ImportedCallCount == 1, "err=%v, expected the import of the grant", err)
+}
+
+func TestRepeatOfAForcedRecoveryContinuesIt(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
+	options := disaster.RecoverOptions{Shards: []topology.ShardID{0}, IsForced: true}
+	scenario.nodes[0].staleCluster = scenario.cluster
+	_, err := scenario.Recover(options)
+	scenario.require(errors.Is(err, disaster.ErrOutdatedNodes), "err=%v", err)
+	scenario.nodes[0].staleCluster = nil
+	scenario.nodes[0].process.reloadCluster()
+	results, err := scenario.Recover(options)
+	scenario.require(err == nil && results[0].Incarnation == 1, "results=%+v and err=%v, expected incarnation=1", results, err)
 }
