@@ -189,7 +189,7 @@ func (engine *Engine) execute(shard topology.ShardID, caller allocator.Caller, r
 	case leader.GetPhase().IsInheriting():
 		leader.Execute(engine.now, caller, request)
 	case request.Operation == protocol.OperationReadEvents:
-		engine.readEvents(leader.leadership, request.Query, engine.makeResponder(shard, caller))
+		engine.readEvents(leader, caller, request.Query)
 	case request.Operation == protocol.OperationVerifyRaise:
 		verifyRaise(leader.leadership, request, engine.makeResponder(shard, caller))
 	case isBackupRead(request):

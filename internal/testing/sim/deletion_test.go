@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
@@ -127,4 +128,42 @@ func TestDeletionFreesOnlyItsOwnRecords(t *testing.T) {
 	}
 	scenario.Heal()
 	scenario.finish()
+}
+
+// The successor has freed the pool, and skipped its events. The deposed leader still retains them.
+func TestDeposedLeaderHidesNoPurgedEvent(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		const retention, keptPool = 3 * time.Second, "kept"
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3}}, 100)
+		scenario.cluster.EventRetention = retention
+		scenario.createPoolAt(0, keptPool, 100)
+		for _, pool := range []string{showPool, keptPool} {
+			scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationGrant, ID: scenario.MakeShardID(0), Pool: pool, Quantity: 1})
+		}
+		scenario.expectCode(protocol.CodeOK, 0, makeDeletion(true))
+		scenario.RunFor(retention / 3)
+		var position uint64
+		var types []protocol.EventType
+		readEvent := func(node topology.NodeID) {
+			request := protocol.Request{Operation: protocol.OperationReadEvents, Query: &protocol.Query{Position: position, PageSize: 1}}
+			if response := scenario.submitOnce(node, request).Response; response.Code == protocol.CodeOK {
+				events, _ := response.Report.Events.DecodeEvents()
+				if position = response.Report.Events.NextPosition; len(events) > 0 {
+					types = append(types, events[0].Type)
+				}
+			}
+		}
+		deposed := scenario.GetLeader(0)
+		heal := scenario.Partition([]topology.NodeID{deposed})
+		scenario.Pause(deposed)
+		scenario.RunFor(2 * retention)
+		successor := scenario.GetLeader(0)
+		readEvent(successor)
+		scenario.Resume(deposed)
+		readEvent(deposed)
+		readEvent(successor)
+		scenario.require(slices.Equal(types, []protocol.EventType{protocol.EventGranted, protocol.EventPurged}), "types=%v, expected granted and purged", types)
+		heal()
+		scenario.finish()
+	})
 }
