@@ -44,3 +44,20 @@ An open or close has no place in the file, because its stamp is unknown to the s
 
 The home's claim of a raise without a response is imported only to cover a deficit. A cancel of that id can then succeed although the origin has applied the raise.
 The history check reports that in about 1 of 400 `loss` seeds. A fix must ask the origin for its decision during the import.
+
+## Review
+
+This review is model-labelled. A model that wrote none of the code followed the runbook on real processes, with its own recorder and checker. The load had carts, holds, extensions,
+partial releases, adjustments, resales and remotely durable writes. It destroyed two machines, a site, a cut-off site and a whole cluster, also with data of formats 1, 3 and 5, and again before,
+during and just after a settlement. Each command was killed 20 to 50 times in a run. The checker repeated every call, refunded every order, and sold each pool's last unit.
+
+| Finding | Fix |
+| --- | --- |
+| A restore with a backup's configuration reused a later recovery's number. The settlement skipped the ids that name it, and **oversold** | It is refused until a forced recovery has taken a new number |
+| After a second loss, `KNOWN UNTIL` omitted the first loss's unsettled writes | An activation record |
+| A `response` of `null`, or a batch result, counted as a success. A refused deletion then deleted its pool | Such a file is refused, as is a deletion that an intact origin lacks |
+| The empty file of a failed export freed every lost order | It is refused |
+| The replay of an imported extension or cart confirm ignored an earlier release | The recorded response is kept |
+| Each repeat of `recover --force` added a recovery | A pending one is continued |
+
+A file that lacks whole orders cannot be detected. A hold that becomes overdue during the outage expires even if the file shows an attempt to confirm it.
