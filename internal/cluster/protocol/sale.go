@@ -96,6 +96,17 @@ func (sale *Sale) GetPlacement() SaleCall {
 	return *cmp.Or(sale.findLastCall(true), &SaleCall{})
 }
 
+// ListCallsInForce returns the last open or close call and the last placement call, in the order of their stamps.
+func (sale *Sale) ListCallsInForce() (calls []SaleCall) {
+	for _, call := range []*SaleCall{sale.findLastCall(false), sale.findLastCall(true)} {
+		if call != nil {
+			calls = append(calls, *call)
+		}
+	}
+	slices.SortFunc(calls, CompareSaleCalls)
+	return calls
+}
+
 func (sale *Sale) findLastCall(isPlacement bool) *SaleCall {
 	for index := len(sale.Calls) - 1; index >= 0; index-- {
 		if sale.Calls[index].IsPlacement == isPlacement {

@@ -43,7 +43,7 @@ func (pool *Pool) SaveLimitRecord() {
 // saveSaleRecord saves the part that is in force. Earlier calls matter only to their repeats, and other shards have them.
 func (pool *Pool) saveSaleRecord() {
 	sale := *pool.GetSale()
-	sale.Calls = sale.Calls[max(len(sale.Calls)-1, 0):]
+	sale.Calls = sale.ListCallsInForce()
 	pool.ledger.putPoolRecord(saleRecordPrefix+pool.Name, pool.Name, pool.ledger.encode(&sale))
 }
 
