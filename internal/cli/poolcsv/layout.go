@@ -142,11 +142,14 @@ func (reader *tableReader) checkLayout(cells []string, rowText string) error {
 }
 
 // checkIgnoredCells rejects what may be a misnamed opens_at or time_zone, since ignoring it would open the sale at another time.
+// It also rejects site_weights that a delimiter splits over two columns.
 func (reader *tableReader) checkIgnoredCells(cells []string) error {
 	lacksTime, lacksZone := !reader.hasColumn(opensAtColumn), !reader.hasColumn(timeZoneColumn) && reader.getCell(cells, opensAtColumn) != ""
 	for index, cell := range cells {
 		switch column := reader.columns[index]; {
 		case cell == "" || !isIgnored(column):
+		case index > 0 && reader.columns[index-1] == weightsColumn && weightLikePattern.MatchString(cell):
+			return fmt.Errorf("value=%.80q in column=%.80q may be a site weight: separate site_weights with spaces, or put quotes around them", cell, reader.header[index])
 		case lacksTime && (timeLikePattern.MatchString(cell) || timeColumnPattern.MatchString(column)):
 			return fmt.Errorf("column=%.80q with value=%.80q may be an opening time: rename it to opens_at, or add an empty opens_at column", reader.header[index], cell)
 		case lacksZone && (zoneLikePattern.MatchString(cell) || zoneColumnPattern.MatchString(column)):

@@ -81,6 +81,7 @@ func TestInvalidFileIsRejected(t *testing.T) {
 		"name,venue,limit,notes\nclub,Main Street 1, 10115,500,":                  "has 5 cells, and the header has 4",
 		"name,venue,limit,price\nclub,500,4990":                                   "has 3 cells, and the header has 4",
 		"name,limit,notes\nstadium,60,000":                                        `line 2: limit="60,000" spans two columns`,
+		"name,limit,site_weights,notes\nclub,500,fra=1,iad=3":                     `line 2: value="iad=3" in column="notes" may be a site weight`,
 		"name,limit,\nstadium,60,000":                                             `line 2: value="000" is beyond`,
 		"Tour\n\"arena, east\",5\nname,limit\npark,6":                             "line 2: row=",
 		"name,limit,notes\na,5,\"large\nb,6,\nc,7,12\"\nd,8,":                     `line 2: a quoted value continues into row="b,6,"`,
