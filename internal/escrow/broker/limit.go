@@ -1,10 +1,23 @@
 package broker
 
+import "github.com/escrowd/escrowd/internal/cluster/protocol"
+
 // IncreaseLimit raises the limit at the origin, and shares the new units among the sites.
 func (pool *Pool) IncreaseLimit(id string, claim uint32, units int64) {
 	pool.Account.IncreaseLimit(id, claim, units)
 	pool.Distribute(units, pool.Account.GetSale().GetPlacement().SiteWeights)
 	pool.announcer.AnnounceUnsettled(pool.Account)
+}
+
+// ApplySettlement frees the surplus at the origin, and shares it by the weights of the placement call, if it has any.
+func (pool *Pool) ApplySettlement(settlement *protocol.Settlement) {
+	previousFreeUnits := pool.Account.GetFree()
+	pool.Account.Settle(settlement)
+	surplus, weights := pool.Account.GetFree()-previousFreeUnits, pool.Account.GetSale().GetPlacement().SiteWeights
+	if surplus > 0 && len(weights) > 0 {
+		pool.Distribute(surplus, weights)
+		pool.announcer.AnnounceUnsettled(pool.Account)
+	}
 }
 
 // DecreaseLimit lowers the limit by free units of this shard, and starts to announce that.
