@@ -38,3 +38,11 @@ A shard with holds commits at least one entry a second. A hold's record is 8 byt
 **Review (model-labelled).** That test fails if the wall clock replaces the shard time. The tests of the shard time passed if a deadline was saved without a reading, although the next leader could then expire the hold at once:
 `TestHoldOfARestartedLeaderResetsTheFollowersShardTime` now does. On real processes a hold of 8 s expired after 8.2 s with each node paused in turn, and after 11.7 s with all killed for 3 s.
 The promise check had let an outage postpone the holds of every site. It now does so only for ids whose home can be in that site.
+
+## Drift accumulated over a term
+
+One of 5,000 simulator seeds expired a hold of 877 ms at least 137 ms early, with correct wall clocks. A follower kept the highest estimate of a whole term.
+Its clock was 6% faster than the leader's, so that was always the first one, and its failover advanced the shard time by the drift of 15 s.
+At 50 ppm, a term of ten days would give 43 s. Each reading now discounts the old estimate by the largest permitted drift.
+Using only the latest reading would be correct too, but one delayed entry would then make every hold late.
+`TestFastFollowerAccumulatesNoDriftDuringATerm` checks it.

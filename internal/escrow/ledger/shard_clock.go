@@ -11,10 +11,14 @@ import (
 // initialShardTime follows every Unix time in the hold rows of earlier formats, so a leader looks at those first.
 const initialShardTime = 1 << 42 * time.Millisecond
 
+// driftDivisor bounds the difference between the rates of two monotonic clocks to 1/16, as for leases.
+const driftDivisor = 16
+
 // ShardClock is one process's lower bound of a shard's time. The zero value has observed nothing.
 type ShardClock struct {
 	encodedRow string
 	row        ClockRow
+	observedAt time.Duration
 	// offset is the shard time less the process's monotonic time.
 	offset time.Duration
 }
@@ -27,11 +31,13 @@ func (clock *ShardClock) ObserveRows(now time.Duration, rows *rowtable.Table) {
 	}
 	var row ClockRow
 	_, _ = row.UnmarshalMsg([]byte(encodedRow)) // A leader reports a malformed row when it loads the ledger.
+	// A clock that is faster than the leader's would otherwise gain on it for the whole term.
+	clock.offset -= (now - clock.observedAt) / driftDivisor
 	// Of one leader's readings, the least delayed is the best. The next leader's time may be behind them all.
 	if row.Term != clock.row.Term || row.TermStartedAt != clock.row.TermStartedAt || row.Time-now > clock.offset {
 		clock.offset = row.Time - now
 	}
-	clock.encodedRow, clock.row = encodedRow, row
+	clock.encodedRow, clock.row, clock.observedAt = encodedRow, row, now
 }
 
 // GetTime returns the shard time at the monotonic time now. It stands still until a leader has saved it.
