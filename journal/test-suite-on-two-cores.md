@@ -13,12 +13,13 @@ beside the fault sequences, and `replication/shard` 6.6. Tests that sleep count 
 
 ## Results
 
-Both runs had an empty build cache, and two cores that other processes also used.
+Each run had an empty build cache, and two cores that other processes also used.
 
 | Default tests | Wall time | CPU time |
 | --- | --- | --- |
 | A sixteenth of the seeds, and most tests over 6 s skipped | 5 min 31 s, at a load average of 20 on 32 cores | 8.4 min |
-| 26 more tests skipped | 5 min 57 s, at a load average of up to 305 | 7.8 min, of which the tests used 4.1 |
+| 27 more tests skipped | 5 min 57 s, at a load average of up to 305 | 7.8 min, of which the tests used 4.1 |
+| The same again | 4 min 47 s, at a load average that fell from 91 to 9 | 7.6 min |
 
 The simulator's tests needed tens of gigabytes, which had been blamed on large clusters that run in parallel. But a test of 36 small scenarios
 used 5.9 GB on two threads. A finished subtest still references its cleanup function, and that held the scenario, so it now drops the simulator.
