@@ -13,6 +13,7 @@ import (
 	"github.com/escrowd/escrowd/internal/server/node"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // openFullPipe returns the write end of a pipe that is full, and that nothing reads.
@@ -28,6 +29,7 @@ func openFullPipe(t *testing.T) *os.File {
 }
 
 func TestProcessesSellAndStopWhileTheirLogIsBlocked(t *testing.T) {
+	longtest.SkipByDefault(t)
 	executable, err := os.Executable()
 	requireNoError(t, err)
 	t.Chdir(t.TempDir())

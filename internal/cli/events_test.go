@@ -12,6 +12,7 @@ import (
 )
 
 func TestEventsCommandContinuesFromItsCursorFile(t *testing.T) {
+	longtest.SkipByDefault(t)
 	startRemoteCluster(t)
 	events := "events --cursor-file " + filepath.Join(t.TempDir(), "cursor")
 	runRemoteSteps(t, []remoteStep{

@@ -1,8 +1,13 @@
 package cli
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/testing/longtest"
+)
 
 func TestSaleCallWithAReusedIDPrintsTheCurrentState(t *testing.T) {
+	longtest.SkipByDefault(t)
 	startRemoteCluster(t)
 	runRemoteSteps(t, []remoteStep{
 		{"pool create show 10", 0, ""},

@@ -95,6 +95,7 @@ func TestProxyServesDuringShutdownDelay(t *testing.T) {
 }
 
 func TestProxyIsNotReadyWhileItsSiteHasNoQuorum(t *testing.T) {
+	longtest.SkipByDefault(t)
 	sale := startSale(t, 0, 0)
 	process := startProxyProcess(t, "--url", sale.getNode(0).URL)
 	process.waitForLog(`"ready"`)

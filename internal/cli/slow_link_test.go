@@ -11,10 +11,12 @@ import (
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // On a slow link, concurrent downloads of the layout would all time out.
 func TestConnectStartsNoCopyWhileTheLayoutArrives(t *testing.T) {
+	longtest.SkipByDefault(t)
 	nodeURL, err := url.Parse(startScriptedNode(t, apitest.RespondWithSuccess))
 	if err != nil {
 		t.Fatal(err)

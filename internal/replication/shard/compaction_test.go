@@ -8,6 +8,7 @@ import (
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestFailingCompactionBacksOffUntilTheNextDeletion(t *testing.T) {
@@ -77,6 +78,7 @@ func TestFollowerFetchesASnapshotOfACompactedLog(t *testing.T) {
 }
 
 func TestDamageThatACompactionFindsIsQuarantined(t *testing.T) {
+	longtest.SkipByDefault(t)
 	for name, damage := range map[string]func(*testNode){
 		"flipped bit":      func(n *testNode) { n.fs.FlipBit(n.listSegments()[0], 100, 0) },
 		"unreadable block": func(n *testNode) { n.fs.FailReadsAt(n.listSegments()[0], 100) },

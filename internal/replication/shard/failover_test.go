@@ -104,6 +104,7 @@ func TestIsolatedLeaderStepsDown(t *testing.T) {
 }
 
 func TestStallsCauseNoElection(t *testing.T) {
+	longtest.SkipByDefault(t)
 	stalls := map[string]func(*testSite){
 		"all processes pause": func(s *testSite) {
 			for _, node := range s.nodes {

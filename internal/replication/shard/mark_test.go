@@ -106,6 +106,7 @@ func TestDiskBehindItsWatermarkRefusesAVouchAfterAReboot(t *testing.T) {
 
 // The watermark of node 2 halts the shard. It knows of no batch that its own latest directory lacks.
 func TestLatestDirectoriesReturnInAnyOrder(t *testing.T) {
+	longtest.SkipByDefault(t)
 	for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
 		t.Run(fmt.Sprint(order), func(t *testing.T) {
 			s := startTestSite(t, 3, 0)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func isolateNode(id topology.NodeID) func(from, to topology.NodeID, _ *envelope) bool {
@@ -172,6 +173,7 @@ func TestCommitWaitsForTheLeadersOwnFsync(t *testing.T) {
 }
 
 func TestSnapshotFinishesUnderLoadOnALossyNetwork(t *testing.T) {
+	longtest.SkipByDefault(t)
 	s := startTestSite(t, 3, 0)
 	s.writeInterval = 2 * time.Millisecond
 	s.runFor(5 * time.Second)

@@ -28,6 +28,7 @@ func (s *testSite) requireNoLeader(duration time.Duration) {
 }
 
 func TestTwoOfThreeServeAfterProcessCrashes(t *testing.T) {
+	longtest.SkipByDefault(t)
 	orders := [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}}
 	for _, order := range longtest.SelectSweep(orders[:1], orders) {
 		for _, gap := range []time.Duration{0, 7 * time.Second} {

@@ -96,6 +96,7 @@ func TestOnlyWitnessOfAFourNodeSiteIsRequired(t *testing.T) {
 }
 
 func TestWipedInitialVotersWaitForDrainedWitnesses(t *testing.T) {
+	longtest.SkipByDefault(t)
 	s := startTestSite(t, 3, 3)
 	s.replaceFounders()
 	for index, node := range s.nodes[:3] {

@@ -47,6 +47,7 @@ func (network *testNetwork) requireDirectPath(from, to topology.NodeID) {
 }
 
 func TestRoundTripIsEmulatedAndMeasured(t *testing.T) {
+	longtest.SkipByDefault(t)
 	network := newWideAreaNetwork(t, 2).startAllNodes()
 	for _, roundTrip := range []time.Duration{testRoundTrip, 20 * time.Millisecond, 600 * time.Millisecond} {
 		network.links.SetRoundTrip(0, 1, roundTrip)
@@ -100,6 +101,7 @@ func TestFailedLinkIsRelayedUntilItHeals(t *testing.T) {
 
 // The peer's frames arrive directly until it closes the connection, and only later does it count as silent.
 func TestOneWayCutIsReportedAsRelayedThroughout(t *testing.T) {
+	longtest.SkipByDefault(t)
 	network := newWideAreaNetwork(t, 3).startAllNodes()
 	network.requireDirectPath(localNode, remoteNode)
 	network.links.SetCut(0, 1, true)
@@ -180,6 +182,7 @@ func checkTrafficAfterHeal(t *testing.T, receiver topology.NodeID) {
 }
 
 func TestFailedPeersCauseNoStorm(t *testing.T) {
+	longtest.SkipByDefault(t)
 	network := newWideAreaNetwork(t, 4)
 	pausedNode, deadNode := remoteNode+1, remoteNode+2
 	network.requireNoError(network.listeners[deadNode].Close())
@@ -209,6 +212,7 @@ func TestFailedPeersCauseNoStorm(t *testing.T) {
 }
 
 func TestCutOffNodeLimitsItsDialRate(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const peerCount = 50
 	network := newTestNetwork(t, networkOptions{siteCount: 2, nodesPerSite: peerCount, roundTrip: testRoundTrip})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 const largeSiteSize = 16
@@ -40,6 +41,7 @@ func (network *testNetwork) countConnections(from topology.NodeID, siteIndex int
 }
 
 func TestHealNeedsFewConnections(t *testing.T) {
+	longtest.SkipByDefault(t)
 	network := newLargeNetwork(t, 2).startAllNodes()
 	requireAllResponses := func(stage string) {
 		responseCount := network.requestFromSite(localNode, healLimit)
@@ -133,6 +135,7 @@ func TestCutOffSiteCausesFewRelayedFrames(t *testing.T) {
 }
 
 func TestBypassIsRepeatedAfterACut(t *testing.T) {
+	longtest.SkipByDefault(t)
 	network := newLargeNetwork(t, 2).startAllNodes()
 	destination := remoteNode + largeSiteSize/2
 	network.requireResponse(localNode, destination, testTimeout)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func newCheckout(t *testing.T, limit int64) *scenario {
@@ -24,6 +25,7 @@ func TestConfirmRacesExpiry(t *testing.T) {
 }
 
 func TestExtensionRacesExpiry(t *testing.T) {
+	longtest.SkipByDefault(t)
 	raceExpiry(t, 4, func(id string) protocol.Request { return makeExtension(id, "e", 10*time.Second) })
 }
 

@@ -14,6 +14,7 @@ import (
 )
 
 func TestStoppedLeaderIsReplaced(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	for _, test := range []struct {
 		name    string

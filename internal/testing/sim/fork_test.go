@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 const conflictText = "halted: another history of this shard has decided requests"
@@ -29,6 +30,7 @@ func (scenario *scenario) startFork(writeLostEntries func()) (heal, restoreLates
 }
 
 func TestForkHaltsHoweverLongItHasGrown(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	const lostGrantCount = 20
 	for _, forkGrantCount := range []int{5, lostGrantCount, 300} {

@@ -12,10 +12,11 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/disaster"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestLossSeeds(t *testing.T) {
-	runSeeds(t, 128, func(t *testing.T, seed uint64) {
+	runSeeds(t, longtest.SelectSweep[uint64](32, 128), func(t *testing.T, seed uint64) {
 		if err := lossVariant.RunSeed(seed, openTrace(t)).GetError(); err != nil {
 			t.Error(err)
 		}

@@ -161,6 +161,7 @@ func TestQueuedReleaseOutlastsTwoConsecutiveBrokerFailures(t *testing.T) {
 }
 
 func TestReleasesFinishOnVerySlowLinks(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	scenario := newScenario(t, makeThreeSiteConfig(0, 900*time.Millisecond), 100)
 	_, releases := scenario.runResales(25*time.Millisecond, 40*time.Second)

@@ -207,6 +207,7 @@ func checkDetectedDisaster(t *testing.T, layout, sequence string) {
 
 // The last directory is behind its watermark, but its records of the stopped site are the latest.
 func TestRemedyWithoutARebootKeepsTheRecordsOfAnotherSite(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	checkRemedyWithoutVouch(t, "power-off-remote-site,wipe-0,WIPE-SITE", 2, 0, 1)
 	checkRemedyWithoutVouch(t, "power-off-remote-site,restore-0,RESTORE-SITE", 0, 2, 1)

@@ -8,6 +8,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // suspendNodes pauses nodes and stops their monotonic clocks, but not their wall clocks, until resume.
@@ -58,6 +59,7 @@ func (sale *leasedSellOut) requireNoRefusalAtHolder() {
 }
 
 func TestSuspendedSiteDoesNotRefuseFromOldLeases(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	// The seeds spread the suspend over a renewal period, so that some find lease grants in flight.
 	for seed := range uint64(30) {

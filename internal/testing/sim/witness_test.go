@@ -9,6 +9,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/shard"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestRestoredSiteHaltsDespiteAWitnessWithoutARecord(t *testing.T) {
@@ -143,6 +144,7 @@ func TestRemoteWitnessesEndASwapWhileSparesAreDown(t *testing.T) {
 // Site 1 missed the sale. If site 2 is cut off at the restore, the copies elect a leader, whose short fork must not
 // halt the latest disks.
 func TestRestoredSiteWithStaleWitnesses(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	for seed := range uint64(6) {
 		isDetectable := seed > 0
