@@ -44,6 +44,8 @@ func (allocator *Allocator) dispatch(current *call) {
 		allocator.sales.executeSaleCall(current)
 	case protocol.OperationReadPools:
 		allocator.reporter.executeReadPools(current)
+	case protocol.OperationReadChanges:
+		allocator.reporter.executeReadChanges(current)
 	case protocol.OperationListGrants:
 		allocator.reporter.executeListGrants(current)
 	default:

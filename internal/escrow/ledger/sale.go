@@ -31,6 +31,7 @@ func decodeSaleRow(value string) (saleRow, error) {
 
 func (pool *Pool) putSaleRow(row saleRow) {
 	pool.saleRow = row
+	pool.ledger.RecordChange(pool.Name)
 	value, _ := row.sale.MarshalMsg(msgp.AppendBool(nil, row.isAnnouncing)) // Fails only for types that a Sale does not contain.
 	pool.ledger.store.PutRow(saleRowPrefix+pool.Name, value)
 }

@@ -13,27 +13,24 @@ import (
 const (
 	maxPoolPageSize = 10_000
 	maxFilterNames  = 1000
+	usualStatusSize = 120
 	// repeatableQueryName is the only query parameter that may occur more than once.
 	repeatableQueryName = "name"
 )
 
 func (server *Server) handleListPools(exchange *Exchange) {
-	filter, err := exchange.parsePoolFilter()
+	filter, err := exchange.ParsePoolFilter()
 	if err != nil {
 		server.Reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
-	body, isOverloaded := server.view.EncodePools(filter, encodePoolPage)
-	if isOverloaded {
+	if !server.lists.WriteList(exchange, filter, server.view.WaitForList(filter)) {
 		server.rejectExcessRead(exchange)
-		return
 	}
-	exchange.http.SetContentType(contentTypeJSON)
-	exchange.http.Response.SetBodyRaw(body)
 }
 
 func encodePoolPage(page poolview.PoolPage) []byte {
-	output := []byte(`{"pools":[`)
+	output := append(make([]byte, 0, (len(page.Pools)+1)*usualStatusSize), `{"pools":[`...)
 	for index := range page.Pools {
 		if index > 0 {
 			output = append(output, ',')
@@ -47,7 +44,8 @@ func encodePoolPage(page poolview.PoolPage) []byte {
 	return append(output, "}\n"...)
 }
 
-func (exchange *Exchange) parsePoolFilter() (filter poolview.PoolFilter, err error) {
+// ParsePoolFilter returns the query of GET /v1/pools.
+func (exchange *Exchange) ParsePoolFilter() (filter poolview.PoolFilter, err error) {
 	filter = poolview.PoolFilter{Prefix: exchange.query.Get("prefix"), Names: exchange.query[repeatableQueryName]}
 	if filter.Cursor, err = parseCursor(exchange.query.Get("cursor")); err == nil && exchange.query.Has("limit") {
 		filter.Limit, err = exchange.parsePageSize(maxPoolPageSize)

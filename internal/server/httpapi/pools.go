@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
 func (server *Server) handleCreatePool(exchange *Exchange) {
@@ -29,7 +30,14 @@ func (server *Server) handleGetPool(exchange *Exchange) {
 		exchange.writePoolRefusal(code)
 		return
 	}
-	exchange.writeOutput(http.StatusOK, appendPoolStatus(exchange.output[:0], &status))
+	exchange.WritePoolStatus(&status)
+}
+
+// WritePoolStatus responds to GET /v1/pools/{pool}.
+func (exchange *Exchange) WritePoolStatus(status *poolview.PoolStatus) {
+	if exchange.output = appendPoolStatus(exchange.output[:0], status); !exchange.writeEntityTag(hashBody(exchange.output)) {
+		exchange.writeOutput(http.StatusOK, exchange.output)
+	}
 }
 
 // parseBooleanQuery returns false for a query parameter that is absent.

@@ -18,25 +18,27 @@ type SiteShare struct {
 	Complete bool
 }
 
-// GetDistributions reads pools from the caches that GetPool uses. It omits the deleted ones, and
-// those of which no reachable shard has a record.
+// GetDistributions omits the deleted pools, and those of which the table has no record.
 func (view *View) GetDistributions(pools []string) (distributions []Distribution) {
-	notBefore := time.Now().Add(-maxStaleness)
-	view.prefetchPools(pools, notBefore)
+	table, notBefore := view.table, GetOldestCompleteTime()
+	table.waitForReading(notBefore, time.Now().Add(statusLoadTimeout))
+	siteCount := len(view.backend.GetCluster().Sites)
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
 	for _, pool := range pools {
-		readings := view.readSites(nil, pool, notBefore)
-		if origin := &readings[view.backend.GetCluster().GetOrigin(pool).GetSiteIndex()]; origin.counters.Pool == "" {
-			origin.complete = false // The pool is newer than this reading, which lacks its limit.
-		}
-		status, code := sumReadings(readings, notBefore)
+		figures := table.findFigures(pool)
+		status, code := table.makeRowReader(notBefore).readStatus(figures)
 		if code != protocol.CodeOK {
 			continue
 		}
-		distribution := Distribution{PoolStatus: status}
-		for _, reading := range readings {
-			distribution.Sites = append(distribution.Sites, SiteShare{reading.counters.Free, reading.complete})
+		shares := make([]SiteShare, siteCount)
+		for index := range shares {
+			site := table.coverage.getSite(index)
+			if shares[index].Complete = site.isComplete && !site.readAt.Before(notBefore); index < len(figures.FreeBySite) {
+				shares[index].Free = figures.FreeBySite[index]
+			}
 		}
-		distributions = append(distributions, distribution)
+		distributions = append(distributions, Distribution{status, shares})
 	}
 	return distributions
 }

@@ -41,11 +41,11 @@ func TestIncompleteReadHasLastKnownLimit(t *testing.T) {
 				shardCount := int64(len(test.known))
 				expected := PoolStatus{Name: "show", Limit: test.expected, Allocated: shardCount, Available: 50 * shardCount}
 				for name, read := range readers {
-					if status := read(New(cluster.makeBackend(0))); status != expected {
+					if status := read(cluster.newView(0)); status != expected {
 						t.Errorf("%s: got status=%+v: expected %+v", name, status, expected)
 					}
 				}
-				if audit, _ := New(cluster.makeBackend(0)).AuditPool("show"); audit.Totals.Limit != test.expected {
+				if audit, _ := cluster.newView(0).AuditPool("show"); audit.Totals.Limit != test.expected {
 					t.Errorf("audit: got limit=%d: expected %d", audit.Totals.Limit, test.expected)
 				}
 			})
@@ -57,7 +57,7 @@ func TestDeletedPoolStaysDeletedWithoutItsOrigin(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		cluster.cutOriginSite("show")
 		cluster.setCounters(cluster.selectRemoteShard("show", 1), protocol.PoolCounters{Pool: "show", Free: 5, Deleted: true})
-		view := New(cluster.makeBackend(0))
+		view := cluster.newView(0)
 		_, statusCode := view.GetPool("show")
 		_, exportCode := view.StartExport("show", true)
 		if pools := view.ListPools(PoolFilter{}).Pools; len(pools) > 0 || statusCode != protocol.CodePoolNotFound || exportCode != protocol.CodePoolNotFound {
@@ -74,7 +74,7 @@ func TestSiteIsReadWithoutItsFirstAggregator(t *testing.T) {
 				shard := cluster.selectRemoteShard("show", 3)
 				cluster.setUnreachable(topology.MakeShardID(shard.GetSiteIndex(), 5), true)
 				cluster.setCounters(shard, protocol.PoolCounters{Pool: "show", Free: 5, KnownLimit: protocol.KnownLimit{Limit: 600}})
-				view := New(cluster.makeBackend(0))
+				view := cluster.newView(0)
 				for end := time.Now().Add(3 * remoteTimeout); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 					read(view)
 				}

@@ -24,7 +24,8 @@ var operationNames = map[protocol.Operation]string{
 	protocol.OperationRelease: "release", protocol.OperationCancel: "cancel", protocol.OperationAdjust: "adjust",
 	protocol.OperationCreatePool: "create", protocol.OperationDeletePool: "delete", protocol.OperationOpenPool: "open", protocol.OperationClosePool: "close",
 	protocol.OperationExtend: "extend", protocol.OperationReadPools: "read_pools", protocol.OperationListGrants: "list_grants",
-	protocol.OperationReadEvents: "read_events", protocol.OperationVerifyRaise: "verify_raise",
+	protocol.OperationReadChanges: "read_changes",
+	protocol.OperationReadEvents:  "read_events", protocol.OperationVerifyRaise: "verify_raise",
 }
 
 // codeNames uses the problem codes of the HTTP API, which history.ParseProblemCode reads.

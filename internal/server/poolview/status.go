@@ -1,0 +1,109 @@
+package poolview
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// PoolStatus holds a pool's cluster-wide figures.
+type PoolStatus struct {
+	Name      string
+	Limit     int64
+	Allocated int64
+	// UnverifiedExcess is the allocated units that the shards reported beyond Allocated. They are oversold, or were counted
+	// twice, or an unresponsive shard has freed them. An audit tells which.
+	UnverifiedExcess int64
+	Held             int64
+	// Available is Limit - Allocated, but at least 0, if Complete is set, and otherwise the rights of the shards that respond.
+	Available int64
+	// Complete is false if some shards' figures are missing or more than one second old, or may lack a completed release.
+	Complete bool
+	// IsClosed follows the latest call that a responding shard has, or else this node's clock.
+	IsClosed bool
+	// OpensAtMillis is 0 once a call has opened or closed the pool.
+	OpensAtMillis int64
+	AttemptRate   float64
+}
+
+// GetOldestCompleteTime returns the time of the oldest reading that is complete for a call that starts now.
+func GetOldestCompleteTime() time.Time { return time.Now().Add(-maxStaleness) }
+
+// IsCompleteSince reports whether every shard has been read since notBefore.
+func (table *Table) IsCompleteSince(notBefore time.Time) bool {
+	table.markAsUsed()
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	return !table.completeAt.Before(notBefore)
+}
+
+// GetPool returns a pool's status as the table has it now. It is complete only if every shard has been read since
+// notBefore. The code is CodeOK, CodePoolNotFound for a deleted pool, or CodeHomeUnreachable for an unknown one.
+func (table *Table) GetPool(pool string, notBefore time.Time) (PoolStatus, protocol.Code) {
+	table.markAsUsed()
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	return table.makeRowReader(notBefore).readStatus(table.findFigures(pool))
+}
+
+// findFigures requires the mutex.
+func (table *Table) findFigures(pool string) *protocol.PoolFigures {
+	if found, isFound := table.rows.byName.Get(pool); isFound {
+		return &found.Value
+	}
+	return &protocol.PoolFigures{Pool: pool}
+}
+
+// rowReader is valid while its table's mutex is held.
+type rowReader struct {
+	table          *Table
+	notBefore, now time.Time
+	isComplete     bool
+}
+
+func (table *Table) makeRowReader(notBefore time.Time) rowReader {
+	return rowReader{table, notBefore, time.Now(), !table.completeAt.Before(notBefore)}
+}
+
+// readStatus returns the results of Table.GetPool.
+func (reader rowReader) readStatus(figures *protocol.PoolFigures) (PoolStatus, protocol.Code) {
+	if _, isDeleted := reader.table.deletedPools.Load(figures.Pool); isDeleted || figures.HasFlag(protocol.PoolIsDeleted) {
+		return PoolStatus{}, protocol.CodePoolNotFound
+	}
+	// A complete sum without the origin is that of a pool which was created after the origin was read. It lacks the limit.
+	if !figures.HasFlag(protocol.PoolHasRecord) || reader.isComplete && !figures.HasFlag(protocol.PoolHasOrigin) {
+		return PoolStatus{}, protocol.CodeHomeUnreachable
+	}
+	sum, covered := figures.GetCounters(), &reader.table.coverage
+	sum.HasRecentCredit = sum.HasRecentCredit || covered.hasRecentTerm
+	var currentFree int64
+	for siteIndex, free := range figures.FreeBySite {
+		if !covered.getSite(siteIndex).readAt.Before(reader.notBefore) {
+			currentFree += free
+		}
+	}
+	return makePoolStatus(sum, currentFree, reader.isComplete, reader.now.Sub(reader.notBefore), reader.now.UnixMilli()), protocol.CodeOK
+}
+
+// makePoolStatus keeps 0 <= held <= allocated <= limit, unless the pool is proven to be oversold. The raw sums can break
+// that order: a shard's allocated count can be negative, and a unit that is released at one shard and granted at another
+// between their reads is counted twice. That takes a credit during readDuration, which spans all the reads.
+// currentFree is the part of sum.Free that is not stale.
+func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool, readDuration time.Duration, nowMillis int64) PoolStatus {
+	complete = complete && !sum.HadDetachedHandoff
+	limit, allocated := max(getLimit(&sum, complete), 0), max(sum.Allocated, 0)
+	if isConsistent := complete && !sum.HasRecentCredit && readDuration < protocol.RecentCreditInterval; !isConsistent {
+		allocated = min(allocated, limit)
+	}
+	available := max(limit-allocated, 0)
+	if !complete {
+		// The unresponsive shards may have sold all their rights, or have freed units that the others count as allocated.
+		available = min(currentFree, limit)
+		allocated = min(allocated, limit-available)
+	}
+	return PoolStatus{
+		Name: sum.Pool, Limit: limit, Allocated: allocated, Held: min(sum.Held, allocated), Available: available, Complete: complete,
+		UnverifiedExcess: max(sum.Allocated-allocated, 0), AttemptRate: float64(sum.AttemptRate),
+		IsClosed: nowMillis < sum.Sale.GetClosedUntilMillis(), OpensAtMillis: sum.Sale.OpensAtMillis,
+	}
+}
