@@ -23,6 +23,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func respondWithSuccess(_ topology.NodeID, request protocol.Request) protocol.Response {
@@ -170,6 +171,7 @@ func TestPoolCallLeavesAnOverloadedNode(t *testing.T) {
 }
 
 func TestBatchLeavesANodeThatSendsOnlyHeartbeats(t *testing.T) {
+	longtest.SkipByDefault(t)
 	t.Parallel()
 	var batchCount atomic.Int64
 	balancerURL := startIntermediary(t, startFixture(t, noNode, respondWithSuccess).getURL(0), func(writer http.ResponseWriter, request *http.Request) bool {
@@ -269,7 +271,7 @@ func TestNonzeroTTLNeverMakesAPermanentGrant(t *testing.T) {
 	}
 }
 
-func TestKnownBugComputedTTLOfZeroMakesAPermanentGrant(t *testing.T) {
+func TestAssumptionComputedTTLOfZeroMakesAPermanentGrant(t *testing.T) {
 	knownbug.ExpectFailure(t, "state=confirmed", func(t *testing.T) {
 		connected := startFixture(t, noNode, func(topology.NodeID, protocol.Request) protocol.Response { return responseOK }).client
 		var settings struct{ holdDuration time.Duration }
