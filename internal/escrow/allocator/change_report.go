@@ -7,8 +7,12 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
-// decayInterval is how often a pool counts as changed while it has a figure that changes with time alone.
-const decayInterval = 500 * time.Millisecond
+const (
+	// decayInterval is how often a pool counts as changed while it has a figure that changes with time alone.
+	decayInterval = 500 * time.Millisecond
+	// minAttemptRate ends the exponential decay of a pool's rate.
+	minAttemptRate = 0.1
+)
 
 // recordActivity reports attempts that change no counter, such as those on a sold-out pool.
 func (reporter *reporter) recordActivity(pool *pool) {
@@ -73,6 +77,9 @@ func (reporter *reporter) addPool(page *protocol.ChangePage, account *ledger.Poo
 	counters := reporter.describePool(account, false)
 	// HasRecentTerm covers earlier terms. Otherwise every pool would change again after a failover.
 	counters.HasRecentCredit = account.CreditedAt != 0 && reporter.isRecent(account.CreditedAt)
+	if counters.AttemptRate < minAttemptRate {
+		counters.AttemptRate = 0
+	}
 	if pool := reporter.pools.byName[account.Name]; pool != nil {
 		pool.isRateTracked = counters.AttemptRate > 0
 	}

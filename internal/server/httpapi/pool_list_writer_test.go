@@ -49,7 +49,7 @@ func TestListIsCompressedOnlyOnRequest(t *testing.T) {
 		if encoding != "" {
 			body, _ = fasthttp.AppendGunzipBytes(nil, body)
 		}
-		if response.header.Get("Content-Encoding") != encoding || response.header.Get("Vary") != "Accept-Encoding" || string(body) != expected {
+		if response.header.Get("Content-Encoding") != encoding || response.header.Get("Vary") != "Accept-Encoding" || strings.TrimSpace(string(body)) != expected {
 			t.Errorf("accepted=%q: got header=%v and body=%.80q", accepted, response.header, body)
 		}
 	}

@@ -126,6 +126,7 @@ func (server *Server) Serve(listener net.Listener) error {
 
 // Shutdown closes the listener and waits until every request in progress has a response or ctx ends.
 func (server *Server) Shutdown(ctx context.Context) error {
+	server.view.GetTable().Close()
 	server.streams.isDraining.Store(true)
 	server.streams.activity.Signal()
 	return cmp.Or(server.DrainConnections(ctx), server.streams.waitUntilDrained(ctx))

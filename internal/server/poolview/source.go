@@ -65,6 +65,7 @@ func (table *Table) startPoll(polled *source) {
 			table.recordFailure(polled, sentAt)
 		case page.IsLoading:
 			polled.failureCount, polled.isCurrent = 0, false
+			polled.isLoaded = polled.isLoaded && table.rows.byName.Len() > 0 // Readers of an empty table gain by waiting.
 		case page.Next.Epoch != polled.position.Epoch || page.Next.Version >= polled.position.Version:
 			table.applyPage(polled, page, sentAt)
 		}

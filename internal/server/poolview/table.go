@@ -32,6 +32,7 @@ type Table struct {
 	coverSources func() coverage
 	// isUsed is set by each read and cleared by each poll. isPolling changes under the mutex.
 	isUsed, isPolling atomic.Bool
+	isClosed          atomic.Bool
 	// deletedPools is the set of the names that read as deleted, whatever their rows say.
 	deletedPools  sync.Map
 	revision      atomic.Uint64
@@ -61,6 +62,9 @@ func NewFollower(fetch FetchChanges) *Table {
 	table.coverSources = func() coverage { return coverSites(table.sources) }
 	return table
 }
+
+// Close ends the polling as soon as the reads have ended.
+func (table *Table) Close() { table.isClosed.Store(true) }
 
 // GetRevision returns a number that changes whenever the table does.
 func (table *Table) GetRevision() uint64 { return table.revision.Load() }
@@ -103,6 +107,8 @@ func (table *Table) runPollLoop() {
 		table.mutex.Unlock()
 		if <-ticker.C; table.isUsed.Swap(false) {
 			usedAt = time.Now()
+		} else if table.isClosed.Load() {
+			break
 		}
 	}
 	table.mutex.Lock()

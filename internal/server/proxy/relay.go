@@ -84,6 +84,7 @@ func selectRelayHandler(route *httpapi.Route) relayHandler {
 // Shutdown closes the listener and waits until every request in progress has its response or ctx ends.
 func (relay *relay) Shutdown(ctx context.Context) error {
 	relay.endLifetime()
+	relay.pools.table.Close()
 	return relay.DrainConnections(ctx)
 }
 
