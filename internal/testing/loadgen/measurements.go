@@ -38,6 +38,7 @@ type Measurements struct {
 	Sites   []SiteMeasurements
 	Seconds []SecondMeasurements
 	Pools   []PoolMeasurements
+	Reads   ReadMeasurements
 	// ProxyCPUTime is that of the proxy driver's processes.
 	ProxyCPUTime time.Duration
 }
@@ -192,6 +193,7 @@ func (measurements *Measurements) Merge(other *Measurements) {
 	measurements.Ordinary.Merge(&other.Ordinary)
 	measurements.Hot.Merge(&other.Hot)
 	measurements.Lag.Merge(&other.Lag)
+	measurements.Reads.merge(&other.Reads)
 	measurements.ProxyCPUTime += other.ProxyCPUTime
 	for index, added := range other.Streams {
 		stream := getElement(&measurements.Streams, index)

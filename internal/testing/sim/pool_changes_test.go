@@ -42,6 +42,7 @@ func (scenario *scenario) requireSettledFigures(follower *changeFollower, pools 
 	scenario.readChanges(follower)
 	request := protocol.Request{Operation: protocol.OperationReadPools, Query: &protocol.Query{Shard: follower.shard, Pools: pools}}
 	for _, counters := range scenario.expectCode(protocol.CodeOK, follower.shard.GetSiteIndex(), request).Response.Report.Pools {
+		counters.AttemptRate = 0
 		expected := protocol.MakePoolFigures(&counters, scenario.cluster.GetOrigin(counters.Pool) == follower.shard)
 		scenario.require(reflect.DeepEqual(follower.pools[counters.Pool], expected), "figures=%+v, expected %+v", follower.pools[counters.Pool], expected)
 	}
