@@ -20,6 +20,26 @@ Shards send changes, and each reader has a table of all pools: see [the rules](.
 | The proxy serves incomplete figures too | Not built. Relaying them leaves all waits and fallbacks in the node. During a cut, a proxy's reads thus cost what they did before |
 | Audit pages take their names from the table | Rejected: an audit should not depend on what it may have to check. Their scan stays, without a cache |
 
+## Measured
+
+15 nodes in five sites on one otherwise idle 32-core machine, with data on tmpfs, 13,200 pools (Zipf 0.8) and 1,000 buys a second. Each cell has three alternating runs,
+of 3 s each after a warm-up. They checked only status codes and `complete`. CPU is net of the same run without reads. The host withheld 18 and 8 CPU-seconds in two runs before the change.
+
+| | Before | After |
+| --- | --- | --- |
+| CPU per read at 30,000/s, µs | 548, 571, 563 | 67, 76, 90 |
+| The same, over a health check's | 11.9, 10.6, 12.2 | 1.19, 1.59, 1.44 |
+| Read p50, ms (a health check: 0.24 to 0.27) | 111, 114, 114 | 0.26, 0.27, 0.30 |
+| Peer messages/s at 3,000 reads/s (4,400 without reads) | 59,000 to 60,000 | 5,100 to 5,300 |
+| The same at 30,000 | 115,000 to 126,000 | 5,000 to 5,100 |
+| Buyers' p99 at 30,000 reads/s, over that without | 11.0, 11.3, 11.7 | 1.06, 1.03, 1.12 |
+| Proxy CPU per read at 5,000/s, µs | 78% failed | 44, 42, 50 |
+| A list of 325 pools, ms | 157 to 164 | 1.1 to 1.3; a node's first: 254 to 332 |
+| A list of 13,200 pools, ms | 570 to 756; 3 to 5 if cached | 9 to 24 |
+
+130,000 pools and 200 nodes were not measured. On a saturated shared machine, five runs of `escrowd bench` with reads, two of them with random faults, found no stale
+complete status. But 2 to 47% of their reads failed, and in the worst run almost none was complete.
+
 ## What went wrong
 
 - The attempt rate decays exponentially, so a pool with one sale was still sent as changed 30 s later, with a rate of 1e-43. Rates under 0.1 are now 0.
