@@ -14,7 +14,7 @@ messages on 200 nodes, and 40,000 a second failed a fifth to a third of the buye
 
 ## Design
 
-Shards send changes, and each reader has a table of all pools: see [the rules](../spec/availability.md). One type, `poolview.Table`, is all four levels.
+Shards send changes, and each reader has a table of all pools: see `spec/availability.md` of that commit. One type, `poolview.Table`, is all four levels.
 
 | Option | Verdict |
 | --- | --- |
