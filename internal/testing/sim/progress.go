@@ -126,7 +126,8 @@ func (simulator *Simulator) waitForHungDiskDetection() (detectionTime time.Durat
 }
 
 // checkVouching vouches for each shard whose running replicas are all intact. It must then commit if a majority of
-// its voters is available. So it must if any replica has accepted the vouch, unless a disk hangs unnoticed.
+// its voters is available and has a log. So it must if any replica has accepted the vouch, unless a disk hangs unnoticed.
+// A vouch for a single log must be refused, since a voter that has never received an entry looks like a wiped one.
 func (simulator *Simulator) checkVouching() {
 	var expected []topology.ShardID
 	for _, id := range simulator.cluster.ListShards() {
@@ -147,8 +148,12 @@ func (simulator *Simulator) checkVouching() {
 		if hasHungDisk { // Its voter responds until it next writes, and so may fail only after the first vouch.
 			simulator.Schedule(progressDelay/2, func() { vouchOnAll() })
 		}
+		logCount := simulator.countNodes(running, func(node *node) bool { return node.hasLog(id) })
+		if isAccepted && 2*logCount <= simulator.cluster.ReplicaCount {
+			simulator.reportViolation("shard %s accepted a vouch with logCount=%d%s", formatID(id), logCount, simulator.describeReplicas(id))
+		}
 		isFounded := simulator.getGroup(id).status.AppliedIndex > 0 // A vouch never creates a shard.
-		if isFounded && simulator.hasMajority(id, (*node).isIntact) || isAccepted && !hasHungDisk {
+		if isFounded && simulator.hasMajority(id, (*node).hasLog) || isAccepted && !hasHungDisk {
 			expected = append(expected, id)
 		}
 	}

@@ -24,6 +24,11 @@ func (node *node) isProven(id topology.ShardID) bool {
 	return !node.isCorrupted && record != nil && record.hasRecovered && record.bootCount == node.bootCount
 }
 
+func (node *node) hasLog(id topology.ShardID) bool {
+	status, _ := node.findReplica(id)
+	return status.LastIndex > 0
+}
+
 // listVoterSets returns each set of voters of which a shard may need a majority. The running replicas may not
 // know that the last change has committed.
 func (simulator *Simulator) listVoterSets(id topology.ShardID) (sets [][]topology.NodeID) {
@@ -57,17 +62,13 @@ func (simulator *Simulator) hasMajority(id topology.ShardID, isCounted func(*nod
 
 // hasQuorum reports whether a shard must serve without an operator.
 func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
-	hasLog := func(node *node, id topology.ShardID) bool {
-		status, _ := node.findReplica(id)
-		return status.LastIndex > 0
-	}
 	voters := slices.Concat(simulator.listVoterSets(id)...)
 	hasRecovered := func(node *node) bool {
 		return node.isAvailable() && node.isProven(id) && node.replicas[id].recoveredStartCount == node.startCount
 	}
 	areProofsConfirmed := simulator.countNodes(voters, hasRecovered) > 0 || simulator.cluster.ReplicaCount == 1 || simulator.canConfirmDisks(id)
 	return simulator.hasMajority(id, (*node).isProven) && areProofsConfirmed ||
-		simulator.countNodes(voters, (*node).isAvailable) == len(voters) && simulator.hasMajority(id, hasLog) && simulator.canConfirmDisks(id)
+		simulator.countNodes(voters, (*node).isAvailable) == len(voters) && simulator.hasMajority(id, (*node).hasLog) && simulator.canConfirmDisks(id)
 }
 
 // canConfirmDisks reports whether voters without proof can reach enough nodes that have been in contact with their
