@@ -67,7 +67,14 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 	if imported.ID != "" {
 		current.record, current.found, err = ledger.GetRecord(imported.ID)
 	}
-	for index := 0; err == nil && index < len(imported.Calls); index++ {
+	isApplied := make([]bool, len(imported.Calls))
+	for first := 0; err == nil && first < len(imported.Calls); {
+		if isApplied[first] {
+			first++
+			continue
+		}
+		index := current.selectNextCall(imported.Calls, isApplied, first)
+		isApplied[index] = true
 		var isAdded bool
 		if isAdded, err = current.applyCall(&imported.Calls[index]); isAdded {
 			current.result.AddedCount++
@@ -82,6 +89,24 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 		current.resolveHold(imported.HoldAction)
 	}
 	return current.result, err
+}
+
+// selectNextCall returns first, unless that releases all that remains and has reported fewer units than the record has.
+// A partial release without a response then preceded it, and would exceed the grant afterwards.
+func (current *importer) selectNextCall(calls []protocol.ImportedCall, isApplied []bool, first int) int {
+	call := &calls[first]
+	if call.Request.Operation != protocol.OperationRelease || call.Request.Quantity != 0 || call.Response == nil || call.IsUncertain() || call.Response.Released == 0 {
+		return first
+	}
+	pool, remaining, _ := current.record.SelectReleasedItem(&call.Request)
+	for index := first + 1; index < len(calls) && remaining > call.Response.Released; index++ {
+		request := &calls[index].Request
+		if !isApplied[index] && calls[index].IsUncertain() && request.Operation == protocol.OperationRelease &&
+			(pool == "" || request.Pool == pool) && request.Quantity > 0 && request.Quantity <= remaining-call.Response.Released {
+			return index
+		}
+	}
+	return first
 }
 
 // isOptionalRelease reports whether call is a release or a cancel that is not known to have returned a unit.
