@@ -81,3 +81,16 @@ per response rose by at most 3%. CPU time was not measured. These p99s, in ms fo
 | `resale-churn` with hashed ids: refusals | 98, 97, 95 | 112, 102, 100 |
 | Its late refusals | 86, 86, 85 | 96, 93, 85 |
 | Its attempts with seats | 111, 105, 110 | 118, 121, 108 |
+
+## Review
+
+A model-labelled review tried repeats, conflicts, bad weights, the largest limit, a cut link, growth, recovery, and ids that name a pool. It found four
+bugs, and each test failed before its fix. The first two came from the merge with settlements.
+
+- A settlement left its whole surplus at the origin: 80% of the pool stayed in a site of weight 0. It is now shared by the weights.
+- A pool's sale record kept only the last call. A shard that learned of a close and a later placement in one message saved no close for a new incarnation to inherit.
+- An unquoted `fra=1,iad=3` before an ignored CSV column was imported as `fra=1`.
+- An added site of weight 0 prefetched before its first round had set its target, and kept 2,812 of 60,000 units after one grant. The first guess, a race with
+  the call's own rounds, was wrong. Such a site's target is now 0 from the start.
+
+Open: without weights, a settlement's surplus stays in the origin's site until demand moves it.

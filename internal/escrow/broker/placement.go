@@ -113,6 +113,9 @@ func (pool *Pool) followPlacementCall(now time.Duration) {
 		rounds := pool.getRounds()
 		rounds.remainingCallRounds, rounds.awaitsAllSites, rounds.timeoutAt = maxCallRounds, false, deadline.Never
 		placement.nextRoundAt = retry.Align(now + roundInterval) // The call is still on its way to other shards.
+		if getSiteWeight(placement.siteWeights, pool.tree.GetSiteIndex()) == 0 {
+			rounds.targetUnits = 0 // No other site would request what a prefetch before the first round takes.
+		}
 	case pool.getUsedUnits() != 0:
 		pool.sendMemberReport(now)
 	}

@@ -129,3 +129,21 @@ func TestSalesDuringCuts(t *testing.T) {
 		})
 	}
 }
+
+func TestPlacementMovesRightsToAnAddedSite(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 60000)
+	scenario.expectCode(protocol.CodeOK, 0, scenario.makeSitePlacement("before", 0, 3, 1))
+	scenario.RunFor(placementTimeout)
+	scenario.AddSite(3)
+	scenario.finishGrowth()
+	scenario.expectCode(protocol.CodeOK, 0, scenario.makeSitePlacement("before", 0, 3, 1, 0))
+	scenario.expectCode(protocol.CodeOK, 2, makeGrant(scenario.MakeID(2), 4))
+	scenario.expectNoMessagesWhileIdle()
+	scenario.expectSitePercents(75, 25, 0)
+	scenario.expectCode(protocol.CodeOK, 0, scenario.makeSitePlacement("after", 0, 0, 1, 9))
+	scenario.expectNoMessagesWhileIdle()
+	scenario.expectSitePercents(0, 10, 90)
+	scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeID(0), 59996))
+	scenario.finish()
+}
