@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 // The spare's backup is from its time as a voter, but also has the record from before that.
@@ -43,4 +45,23 @@ func (scenario *scenario) grantAndWaitForReports() {
 	scenario.RunFor(time.Second)
 	scenario.grantAtShard(0, 1)
 	scenario.RunFor(3 * time.Second)
+}
+
+// A voter gets no reports, so after its replacement its only record is the log, which its watermark shows to be old.
+func TestRestoredFormerVoterAsOnlyWitnessNeedsAVouch(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 9000)
+	scenario.AddSpare(0)
+	scenario.grantAndWaitForReports()
+	restoreVoter := scenario.BackUpDisk(2)
+	scenario.grantAndWaitForReports()
+	restoreVoter()
+	scenario.RunFor(25 * time.Second)
+	scenario.stopAndBackUp((*Simulator).Crash, []topology.NodeID{0, 1, 3})
+	scenario.startNodes(scenario.ListSiteNodes(0))
+	scenario.RunFor(progressDelay)
+	scenario.require(!scenario.hasLeadership(0) && !scenario.canConfirmDisks(0), "hasLeadership=%t canConfirmDisks=%t, expected both false",
+		scenario.hasLeadership(0), scenario.canConfirmDisks(0))
+	scenario.vouchForUnconfirmedShards()
+	scenario.WaitForCommits("an operator has vouched", 0)
 }
