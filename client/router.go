@@ -14,6 +14,9 @@ import (
 // siteCandidateCount is how many nodes of a site are dialled for one shard.
 const siteCandidateCount = 3
 
+// incarnationShift orders the terms of a recovered shard, which start again, after those of its earlier incarnations.
+const incarnationShift = 40
+
 // router chooses the link for each call. Any node gives the right response, because nodes forward;
 // the choice saves a hop and avoids nodes that do not respond.
 type router struct {
@@ -66,7 +69,7 @@ type hostRoute struct {
 
 type shardRoute struct {
 	siteIndex, index int
-	idPrefix         string
+	idPrefix         atomic.Pointer[string]
 	leader           atomic.Pointer[nodeRoute]
 	// term is the highest in any layout so far. Only updateNodes uses it.
 	term    uint64
@@ -138,14 +141,14 @@ func (router *router) updateNodes(cluster Cluster) error {
 	for _, status := range cluster.Shards {
 		if siteIndex, found := table.layout.FindSite(status.Site); found && status.Index >= 0 && status.Index < len(table.shards[siteIndex]) {
 			// Unless the term is new, a result may have named a later leader.
-			shard, name := table.shards[siteIndex][status.Index], status.Leader
-			if known := shard.leader.Load(); known != nil && status.Term <= shard.term {
+			shard, name, term := table.shards[siteIndex][status.Index], status.Leader, uint64(status.Incarnation)<<incarnationShift|status.Term
+			if known := shard.leader.Load(); known != nil && term <= shard.term {
 				name = known.name
 			}
 			if previous.nodesByName == nil && siteIndex == router.siteIndex { // Later, the client's own results are better evidence than one node's view.
 				shard.isUnreachable.Store(status.LeaderMissing)
 			}
-			shard.term = max(shard.term, status.Term)
+			shard.term = max(shard.term, term)
 			shard.setLeader(table.nodesByName[name])
 		}
 	}

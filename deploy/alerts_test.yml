@@ -102,10 +102,12 @@ tests:
       - {series: 'escrowd_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x80}
       - {series: 'escrowd_disk_available_bytes{instance="a"}', values: 10x80}
       - {series: 'escrowd_disk_size_bytes{instance="a"}', values: 100x80}
+      - {series: 'escrowd_copy_lag_seconds{instance="a", shard="fra/2"}', values: 0+15x80}
+      - {series: 'escrowd_diverged_copies{instance="a", shard="fra/2"}', values: 1x80}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 15}]
 
   - name: a stalled replica pages at the first scrape
     interval: 15s

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,7 +11,7 @@ import (
 )
 
 func newPoolCommand() *cobra.Command {
-	group, flags := newRemoteGroup("pool", "Create, import, open, close, read, adjust, audit, export and delete pools")
+	group, flags := newRemoteGroup("pool", "Create, import, open, close, place, read, adjust, audit, export and delete pools")
 
 	var creation client.PoolRequest
 	create := flags.addCommand(group, "create NAME LIMIT", "Create a pool", func(ctx context.Context, remote *remote, arguments []string) (err error) {
@@ -26,6 +25,7 @@ func newPoolCommand() *cobra.Command {
 	create.Flags().TimeVar(&creation.OpensAt, "opens-at", time.Time{}, []string{time.RFC3339}, "keep the pool closed until this time, such as 2027-03-01T10:00:00+01:00")
 
 	addPoolImportCommand(group, flags)
+	addPoolPlaceCommand(group, flags)
 	addSaleCommand(group, flags, true, "open POOL", "Open a pool in every site, whatever its --opens-at")
 	addSaleCommand(group, flags, false, "close POOL", "Stop granting new ids of a pool in every site")
 
@@ -85,17 +85,11 @@ func adjustPool(ctx context.Context, remote *remote, adjustment client.Adjustmen
 
 func makePoolTable(pools ...client.Pool) *table {
 	table := &table{header: "POOL\tLIMIT\tALLOCATED\tHELD\tAVAILABLE\tCOMPLETE\tOPEN\tOPENS_AT"}
-	hasExcess := slices.ContainsFunc(pools, func(pool client.Pool) bool { return pool.UnverifiedExcess > 0 })
-	if hasExcess {
-		table.header += "\tUNVERIFIED_EXCESS"
-	}
 	for _, pool := range pools {
-		cells := []any{pool.Name, pool.Limit, pool.Allocated, pool.Held, pool.Available, pool.Complete, pool.Open, formatOpeningTime(pool.OpensAt)}
-		if hasExcess {
-			cells = append(cells, pool.UnverifiedExcess)
-		}
-		table.addRow(cells...)
+		table.addRow(pool.Name, pool.Limit, pool.Allocated, pool.Held, pool.Available, pool.Complete, pool.Open, formatOpeningTime(pool.OpensAt))
 	}
+	addNonZeroColumn(table, "UNVERIFIED_EXCESS", pools, func(pool client.Pool) int64 { return pool.UnverifiedExcess })
+	addNonZeroColumn(table, "QUARANTINED", pools, func(pool client.Pool) int64 { return pool.Quarantined })
 	return table
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/allocator"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
@@ -19,9 +20,12 @@ const (
 )
 
 // readEvents executes OperationReadEvents. The records are read and converted off the event loop.
-func (engine *Engine) readEvents(leadership *shard.Leadership, query *protocol.Query, respond func(*protocol.Response)) {
-	offset, length := ledger.GetEventOffset(query.Position), leadership.GetRecordLength()
-	mapVersion := engine.findLeader(leadership.GetShard()).GetMapVersion()
+func (engine *Engine) readEvents(leader *leader, caller allocator.Caller, query *protocol.Query) {
+	leadership, logStarts := leader.leadership, leader.GetLogStarts()
+	respond := engine.makeResponder(leadership.GetShard(), caller)
+	position, isKnown := logStarts.ResolvePosition(query.Position)
+	offset, length := ledger.GetEventOffset(position), leadership.GetRecordLength()
+	mapVersion := leader.GetMapVersion()
 	respondWithPage := func(page *protocol.EventPage, err error) {
 		if err != nil {
 			respond(&protocol.Response{Code: getReadFailureCode(err)})
@@ -30,7 +34,7 @@ func (engine *Engine) readEvents(leadership *shard.Leadership, query *protocol.Q
 		page.HasMore = ledger.GetEventOffset(page.NextPosition) < length
 		respond(&protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Events: page, MapVersion: mapVersion}})
 	}
-	if offset > length { // The reader has been to a newer leader.
+	if offset > length || !isKnown { // The reader has been to a newer leader.
 		respond(&protocol.Response{Code: protocol.CodeHomeUnreachable})
 		return
 	}
@@ -43,7 +47,8 @@ func (engine *Engine) readEvents(leadership *shard.Leadership, query *protocol.Q
 		return
 	}
 	engine.eventScanCount++
-	collector := ledger.NewEventCollector(leadership.GetRows().Clone(), query.Position, query.PageSize)
+	collector := ledger.NewEventCollector(leadership.GetRows().Clone(), position, query.PageSize)
+	collector.LogStarts = logStarts
 	leadership.ScanRecords(offset, eventScanBytes, collector.AddRecord, func(endOffset int64, err error) {
 		buildPage := func(versions map[string][]recordlog.Record, err error) {
 			var page *protocol.EventPage
@@ -54,6 +59,13 @@ func (engine *Engine) readEvents(leadership *shard.Leadership, query *protocol.Q
 				return err
 			}, func(err error) {
 				engine.eventScanCount--
+				if collector.HasPassedPurge() { // A successor may have freed the pool, and skipped its events for this reader.
+					if engine.findLeader(leadership.GetShard()) != leader {
+						respond(nil)
+						return
+					}
+					respond = func(response *protocol.Response) { leader.RespondAfterCommit(caller, response) }
+				}
 				respondWithPage(page, err)
 			})
 		}

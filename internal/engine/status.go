@@ -15,6 +15,7 @@ func (engine *Engine) GetStatus() protocol.NodeStatus {
 	status.Counters.Compactions = replicaCounters.Compactions
 	usage := engine.replicas.MeasureStorage()
 	status.Storage = protocol.StorageUsage{RecordCount: usage.RecordCount, DiskBytes: usage.DiskBytes, IndexBytes: usage.IndexBytes, PendingCompactions: usage.PendingCompactions}
+	status.Storage.CopyBytes = engine.copies.MeasureDiskBytes()
 	for _, shard := range engine.config.Cluster.ListShards() {
 		notice := engine.directory.describeLeader(shard)
 		route := engine.directory.routes[shard]
@@ -23,7 +24,8 @@ func (engine *Engine) GetStatus() protocol.NodeStatus {
 			_, _, hasLeader := engine.replicas.GetLeader(shard)
 			isLeaderMissing = !hasLeader
 		}
-		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: notice.Node, Term: notice.Term, IsLeaderMissing: isLeaderMissing})
+		_, term := protocol.SplitTerm(notice.Term)
+		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: notice.Node, Term: term, IsLeaderMissing: isLeaderMissing})
 	}
 	return status
 }
@@ -39,7 +41,10 @@ func (engine *Engine) getReplicaStatuses() []protocol.ReplicaStatus {
 			TransitionVoters: slices.Concat(replica.OutgoingVoters, replica.PendingVoters),
 		}
 		if leader := engine.findLeader(replica.Shard); leader != nil && status.Problem == "" {
-			status.Problem, status.IsHalted = leader.GetProblem(), leader.IsHalted()
+			status.Problem, status.IsHalted, status.Phase = leader.GetProblem(), leader.IsHalted(), leader.GetPhase()
+		}
+		if leader := engine.findLeader(replica.Shard); leader != nil && leader.copySender != nil {
+			status.Copy = leader.copySender.GetStatus()
 		}
 		statuses = append(statuses, status)
 	}

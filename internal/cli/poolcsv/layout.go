@@ -8,7 +8,10 @@ import (
 	"strings"
 )
 
-const maxTitleRows = 50
+const (
+	maxTitleRows = 50
+	monthPattern = `(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)\b`
+)
 
 // Normalized names of the columns that are read.
 const (
@@ -16,15 +19,18 @@ const (
 	limitColumn    = "limit"
 	opensAtColumn  = "opensat"
 	timeZoneColumn = "timezone"
+	weightsColumn  = "siteweights"
 )
 
 var (
-	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn}
+	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn, weightsColumn}
 
-	numberLikePattern = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
-	timeLikePattern   = regexp.MustCompile(`\d:\d\d|\d[-/.]\d\d?[-/.]\d`)
-	zoneLikePattern   = regexp.MustCompile(`^(Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/|^(UTC|GMT|[ECMP][SD]T|[CEW]ES?T|BST)\b`)
-	zoneColumnPattern = regexp.MustCompile(`^tz|timezone|utc`)
+	numberLikePattern  = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
+	splitNumberPattern = regexp.MustCompile(`^\d{1,3},0\d\d$`)
+	timeLikePattern    = regexp.MustCompile(`(?i)\d:\d\d|\d[-/.]\d\d?[-/.]\d|\d ?[ap]m\b|\d[-. ]*` + monthPattern + `|\b` + monthPattern + `[-. ]+\d`)
+	zoneLikePattern    = regexp.MustCompile(`^(Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/|^(UTC|GMT|[ECMP]T|([A-Z]|A[CEKW]|NZ)[SD]T|[CEW]ES?T)\b|^[+-]\d\d?:\d\d$`)
+	zoneColumnPattern  = regexp.MustCompile(`^tz|timezone|^zone$|utc|gmt|offset`)
+	timeColumnPattern  = regexp.MustCompile(`open|onsale|sales?start`)
 )
 
 // tableReader checks that each line and cell of a file has one reading.
@@ -127,16 +133,24 @@ func (reader *tableReader) checkLayout(cells []string, rowText string) error {
 			return fmt.Errorf("value=%.80q is beyond the last named column: name its column, or put quotes around a value that contains %q", cells[index], reader.Comma)
 		}
 	}
+	if index := slices.Index(reader.columns, limitColumn); index+1 < len(cells) && isIgnored(reader.columns[index+1]) {
+		if joined := cells[index] + string(reader.Comma) + cells[index+1]; splitNumberPattern.MatchString(joined) && strings.Contains(rowText, joined) {
+			return fmt.Errorf("limit=%q spans two columns: write the limit without a comma, or put quotes around the next value", joined)
+		}
+	}
 	return nil
 }
 
 // checkIgnoredCells rejects what may be a misnamed opens_at or time_zone, since ignoring it would open the sale at another time.
+// It also rejects site_weights that a delimiter splits over two columns.
 func (reader *tableReader) checkIgnoredCells(cells []string) error {
 	lacksTime, lacksZone := !reader.hasColumn(opensAtColumn), !reader.hasColumn(timeZoneColumn) && reader.getCell(cells, opensAtColumn) != ""
 	for index, cell := range cells {
 		switch column := reader.columns[index]; {
 		case cell == "" || !isIgnored(column):
-		case lacksTime && (timeLikePattern.MatchString(cell) || strings.Contains(column, "open")):
+		case index > 0 && reader.columns[index-1] == weightsColumn && weightLikePattern.MatchString(cell):
+			return fmt.Errorf("value=%.80q in column=%.80q may be a site weight: separate site_weights with spaces, or put quotes around them", cell, reader.header[index])
+		case lacksTime && (timeLikePattern.MatchString(cell) || timeColumnPattern.MatchString(column)):
 			return fmt.Errorf("column=%.80q with value=%.80q may be an opening time: rename it to opens_at, or add an empty opens_at column", reader.header[index], cell)
 		case lacksZone && (zoneLikePattern.MatchString(cell) || zoneColumnPattern.MatchString(column)):
 			return fmt.Errorf("column=%.80q with value=%.80q may be a time zone: rename it to time_zone, or add an empty time_zone column", reader.header[index], cell)

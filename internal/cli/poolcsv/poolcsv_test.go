@@ -80,6 +80,8 @@ func TestInvalidFileIsRejected(t *testing.T) {
 		"name;limit;price\nclub;500.000;49.90":                                    `line 2: limit="500.000" is ambiguous`,
 		"name,venue,limit,notes\nclub,Main Street 1, 10115,500,":                  "has 5 cells, and the header has 4",
 		"name,venue,limit,price\nclub,500,4990":                                   "has 3 cells, and the header has 4",
+		"name,limit,notes\nstadium,60,000":                                        `line 2: limit="60,000" spans two columns`,
+		"name,limit,site_weights,notes\nclub,500,fra=1,iad=3":                     `line 2: value="iad=3" in column="notes" may be a site weight`,
 		"name,limit,\nstadium,60,000":                                             `line 2: value="000" is beyond`,
 		"Tour\n\"arena, east\",5\nname,limit\npark,6":                             "line 2: row=",
 		"name,limit,notes\na,5,\"large\nb,6,\nc,7,12\"\nd,8,":                     `line 2: a quoted value continues into row="b,6,"`,
@@ -217,4 +219,24 @@ func FuzzReadTable(f *testing.F) {
 			t.Errorf("rows=%v were read back as %v with err=%v", table.Rows, reread.Rows, err)
 		}
 	})
+}
+
+// An earlier release may have created the pool.
+func TestReservedNameIsInvalidOnlyInANewRow(t *testing.T) {
+	table, err := ReadTable(strings.NewReader("name,limit\nshow/audit,1\n"), Options{})
+	if newRowErr := CheckReservedNames(table.Rows); err != nil || newRowErr == nil {
+		t.Errorf("err=%v newRowErr=%v, expected only the second", err, newRowErr)
+	}
+}
+
+func TestIgnoredColumnCannotOpenASaleEarly(t *testing.T) {
+	for _, text := range []string{
+		"opens_at,zone\na,1,2027-03-01 10:00,Eastern", "opens_at,offset\na,1,2027-03-01 10:00,-5",
+		"opens_at,region\na,1,2027-03-01 10:00,JST", "opens_at,region\na,1,2027-03-01 10:00,ET", "opens_at,region\na,1,2027-03-01 10:00,-05:00",
+		"on_sale\na,1,tomorrow", "start\na,1,Friday 10am", "start\na,1,1 March 2027", "start\na,1,Mar 1",
+	} {
+		if _, err := ReadTable(strings.NewReader("name,limit,"+text), Options{Location: time.UTC}); err == nil || !strings.Contains(err.Error(), "rename it to") {
+			t.Errorf("text=%q: err=%v, expected the advice to rename the column", text, err)
+		}
+	}
 }

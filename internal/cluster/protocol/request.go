@@ -39,8 +39,12 @@ const (
 	OperationExtend        Operation = 17 // ID, ReleaseID (the id of the extension), TTLMillis
 	OperationOpenPool      Operation = 20 // Pool, Query.Shard, Query.SaleCallID
 	OperationClosePool     Operation = 21 // Pool, Query.Shard, Query.SaleCallID
+	OperationPlacePool     Operation = 22 // Pool, Query.Shard, Query.SaleCallID, Query.SiteWeights (empty for automatic placement)
 	OperationReadEvents    Operation = 30 // Query.Shard, Query.Position, Query.PageSize; executed by the shard's node
 	OperationVerifyRaise   Operation = 31 // ID, Pool, Query.Claim of an unverified Event; executed by the origin's node
+
+	OperationRecoverShard Operation = 40 // Query.Shard, Query.Recovery
+	OperationRecoverNode  Operation = 41 // Query.Recovery; executed by the node that takes the request
 )
 
 // Request is one validated operation. Executing it again is always safe.
@@ -56,6 +60,8 @@ type Request struct {
 	Cart *Cart
 	// IfHeld makes a cancel leave a confirmed grant as it is.
 	IfHeld bool
+	// IsRemote delays the response until another site has synced the result. It is no part of the request's identity.
+	IsRemote bool
 }
 
 // ListItems returns the items of a cart, or the only item of any other request.
@@ -112,6 +118,7 @@ type Query struct {
 	Position uint64
 	// DeletionKey is scoped to the pool and to Force. All deletions without a key share "".
 	DeletionKey string
+	Recovery    *RecoveryRequest
 }
 
 // Code is the result of a Request.
@@ -144,6 +151,9 @@ const (
 	CodeReservedPoolName    Code = 23 // A new pool name satisfies pathname.IsReservedPoolName.
 	CodePoolClosed          Code = 24 // It is not saved, so another copy of the request can be granted later.
 	CodeTooManySaleCalls    Code = 25
+	CodeRecovering          Code = 40 // The result depends on commits that may be lost, until the settlement.
+	CodeCopyUnreachable     Code = 50 // A request with IsRemote is decided, but no other site has synced its result.
+	CodeSingleSite          Code = 51 // A request has IsRemote in a cluster of one site.
 )
 
 // Response is the result of a Request. A replayed Response equals the original in every field but Replayed, Routing and GrantState.
@@ -226,6 +236,7 @@ type Report struct {
 	Events *EventPage
 	// MapVersion is a version of the cluster map that has every shard that had served when the report was made.
 	MapVersion uint32
+	Recovery   *RecoveryReport
 }
 
 // AuditSum is the audit of one pool on a set of shards. The sums of disjoint sets can be added.
@@ -288,6 +299,8 @@ type PoolCounters struct {
 	Sale               SaleStatus
 	// AttemptRate is the grant requests per second with new ids, whatever their results.
 	AttemptRate float32
+	// Quarantined is ledger.PoolRow.RetiredUnits.
+	Quarantined int64
 }
 
 // RecentCreditInterval exceeds the usual time between the first and the last reading in a sum of PoolCounters.

@@ -40,10 +40,12 @@ func (allocator *Allocator) dispatch(current *call) {
 		if pool, needsAllUnits := allocator.lifecycle.executeDelete(current); needsAllUnits {
 			allocator.decider.acquireUnits(pool, current)
 		}
-	case protocol.OperationOpenPool, protocol.OperationClosePool:
+	case protocol.OperationOpenPool, protocol.OperationClosePool, protocol.OperationPlacePool:
 		allocator.sales.executeSaleCall(current)
 	case protocol.OperationReadPools:
 		allocator.reporter.executeReadPools(current)
+	case protocol.OperationRecoverShard:
+		allocator.settler.executeStep(current)
 	case protocol.OperationListGrants:
 		allocator.reporter.executeListGrants(current)
 	default:
@@ -55,7 +57,8 @@ func (allocator *Allocator) dispatch(current *call) {
 // far behind, and the sender repeats them. Config.Cluster must list the sender.
 func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 	allocator.setTime(now)
-	if !allocator.outbox.hasRoom(maxPeerBacklog) || !allocator.checkIncarnation(envelope) {
+	if !allocator.outbox.hasRoom(maxPeerBacklog) || !allocator.isOfCurrentIncarnations(envelope) ||
+		!allocator.checkIncarnation(envelope) || allocator.GetPhase().IsInheriting() {
 		return
 	}
 	from, term, monotonic := envelope.From, envelope.Term, now.Monotonic
@@ -78,6 +81,12 @@ func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 		demand := &envelope.Demands[index]
 		if pool := allocator.admitMessage(from, demand.Pool); pool != nil {
 			pool.rights.HandleDemand(monotonic, from, demand)
+		}
+	}
+	for index := range envelope.Placements {
+		message := &envelope.Placements[index]
+		if pool := allocator.admitMessage(from, message.Pool); pool != nil {
+			pool.rights.HandlePlacement(monotonic, from, message, len(pool.waiters) > 0)
 		}
 	}
 	for index := range envelope.LeaseGrants {

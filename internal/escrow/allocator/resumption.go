@@ -29,21 +29,19 @@ func (pools *poolTable) resumePools() {
 			pools.nextResumptionAt = deadline.Never
 			return
 		}
-		pool := pools.getPool(name)
-		pool.wakeAt = min(now, pool.wakeAt)
-		pools.poolTimers.Set(pool, pool.wakeAt)
+		pools.schedulePool(name)
 	}
 }
 
 // resumeReleases locks the ids of an earlier leader's handoffs and cart releases. Their callers' retries queue behind them.
 func (releaser *releaser) resumeReleases() {
-	if failpoint.IsEnabled("handoff_lost_at_failover") {
+	if releaser.GetPhase().IsInheriting() || failpoint.IsEnabled("handoff_lost_at_failover") {
 		return
 	}
 	for _, loaded := range releaser.ledger.GetLoadedHandoffs() {
 		row, pool := &loaded.Row, releaser.pools.touchPool(loaded.Row.Pool)
 		if row.IsDetached() {
-			pool.detachedHandoffs = append(pool.detachedHandoffs, &detachedHandoff{row: *row})
+			pool.addDetachedHandoff(*row)
 			continue
 		}
 		record, found, err := releaser.ledger.GetRecord(loaded.GrantID)

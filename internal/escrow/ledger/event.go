@@ -19,7 +19,9 @@ const (
 const _ = uint(1<<poolIndexBits - protocol.MaxCartItems)
 
 // GetEventOffset returns the offset in the record log from which the events at or after position are read.
-func GetEventOffset(position uint64) int64 { return int64(position >> poolIndexBits) }
+func GetEventOffset(position uint64) int64 {
+	return int64(position & (1<<recoveryNumberShift - 1) >> poolIndexBits)
+}
 
 func getFirstPosition(offset int64) uint64 { return uint64(offset) << poolIndexBits }
 
@@ -35,7 +37,10 @@ type EventCollector struct {
 	lookupKeys      []string
 	// incompleteIndexes lists the events that need the records of lookupKeys.
 	incompleteIndexes []int
+	hasPassedPurge    bool
 	err               error
+	// LogStarts gives the positions of the page their recovery numbers.
+	LogStarts LogStarts
 }
 
 // NewEventCollector collects up to limit events from startPosition on. rows must not change.
@@ -60,6 +65,8 @@ func (c *EventCollector) AddRecord(stored recordlog.Record) bool {
 			if pool := c.freed.findPool(name); units != 0 && !pool.isFreed || event.Type == protocol.EventPurged && pool.isFreed {
 				event.Pool, event.Quantity = pool.name, units
 				c.addEvent(&event)
+			} else if event.Type == protocol.EventPurged {
+				c.hasPassedPurge = true
 			}
 			event.Position++
 		}
@@ -78,6 +85,9 @@ func (c *EventCollector) addEvent(event *protocol.Event) (isAdded bool) {
 	}
 	return false
 }
+
+// HasPassedPurge reports whether the page omits a purged event, which is right only if the rows were current.
+func (c *EventCollector) HasPassedPurge() bool { return c.hasPassedPurge }
 
 // ListLookupKeys returns the keys whose records BuildPage needs.
 func (c *EventCollector) ListLookupKeys() []string { return c.lookupKeys }
@@ -98,8 +108,10 @@ func (c *EventCollector) BuildPage(endOffset int64, versions map[string][]record
 	}
 	for index := range c.events {
 		if event := &c.events[index]; event.Type != protocol.EventNone {
+			event.Position = c.LogStarts.addRecoveryNumber(event.Position)
 			page.Encoded, _ = event.MarshalMsg(page.Encoded) // Fails only for types that an event does not contain.
 		}
 	}
+	page.NextPosition = c.LogStarts.addRecoveryNumber(page.NextPosition)
 	return page, c.err
 }

@@ -53,6 +53,9 @@ type envelope struct {
 	Chunk        *chunk
 
 	FragmentRequest *fragmentRequest
+
+	// RecoveryNumber names the incarnation of Shard in the sender's configuration.
+	RecoveryNumber uint32
 }
 
 // raftMessage holds the fields of raftpb.Message that peers exchange. Three uses are this package's:
@@ -164,8 +167,9 @@ type witnessMessage struct {
 
 // bootstrapMessage asks a node to create its shards, or is the response with the state of each.
 type bootstrapMessage struct {
-	IsResponse bool
-	States     []creationState
+	IsResponse  bool
+	States      []creationState
+	IsAddedOnly bool
 }
 
 type creationState struct {

@@ -101,7 +101,7 @@ func (s *testSite) scheduleBootstrap() {
 		}
 		for _, node := range s.nodes {
 			if !node.isPaused {
-				node.runOnLoop(node.manager, func() { node.manager.createShards() })
+				node.runOnLoop(node.manager, func() { node.manager.createShards(false) })
 			}
 		}
 		s.schedule(10*time.Millisecond, runAttempt)
@@ -456,7 +456,7 @@ func (s *testSite) hasConverged(shard topology.ShardID) bool {
 			if node.manager.findReplica(shard).state.applied != last {
 				return false
 			}
-		} else if recordlog.ContainsStore(names, getRecordsName(shard)) {
+		} else if recordlog.ContainsStore(names, formatRecordsName(shard, 0)) {
 			return false
 		}
 	}

@@ -83,7 +83,7 @@ func appendResponse(output []byte, request *protocol.Request, response *protocol
 		output = appendString(append(output, `{"name":`...), request.Pool)
 		output = appendInteger(output, `,"limit":`, request.Quantity)
 		output = appendOpeningTime(output, request.Query.OpensAtMillis)
-	case protocol.OperationOpenPool, protocol.OperationClosePool:
+	case protocol.OperationOpenPool, protocol.OperationClosePool, protocol.OperationPlacePool:
 		output = appendSaleResult(output, request)
 	case protocol.OperationDeletePool:
 		return output
@@ -130,6 +130,9 @@ func appendPoolStatus(output []byte, pool *poolview.PoolStatus) []byte {
 	output = appendInteger(output, `,"allocated":`, pool.Allocated)
 	if pool.UnverifiedExcess > 0 {
 		output = appendInteger(output, `,"unverified_excess":`, pool.UnverifiedExcess)
+	}
+	if pool.Quarantined > 0 {
+		output = appendInteger(output, `,"quarantined":`, pool.Quarantined)
 	}
 	output = appendInteger(output, `,"held":`, pool.Held)
 	output = appendInteger(output, `,"available":`, pool.Available)

@@ -124,6 +124,7 @@ func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 		Allocated:   sum.Allocated + counters.Allocated,
 		Held:        sum.Held + counters.Held,
 		Free:        sum.Free + counters.Free,
+		Quarantined: sum.Quarantined + counters.Quarantined,
 		Deleted:     sum.Deleted || counters.Deleted,
 		Sale:        sum.Sale.Merge(counters.Sale),
 		AttemptRate: sum.AttemptRate + counters.AttemptRate,
@@ -150,4 +151,12 @@ func listSiteShards(cluster *topology.Cluster, siteIndex int) []topology.ShardID
 		shards[index] = topology.MakeShardID(siteIndex, index)
 	}
 	return shards
+}
+
+// getQuarantined returns 0 for a partial sum, because the shards' parts also cancel after a settlement.
+func getQuarantined(sum *protocol.PoolCounters, complete bool) int64 {
+	if complete {
+		return sum.Quarantined
+	}
+	return 0
 }

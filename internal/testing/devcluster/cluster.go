@@ -76,11 +76,13 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return cluster, nil
 }
 
+// lockDirectory locks a subdirectory, because the commands that edit the configuration lock directory itself.
 func lockDirectory(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	lockPath := filepath.Join(directory, "logs")
+	if err := os.MkdirAll(lockPath, 0o755); err != nil {
 		return nil, err
 	}
-	lock, err := os.Open(directory)
+	lock, err := os.Open(lockPath)
 	if err != nil {
 		return nil, err
 	}
@@ -93,9 +95,6 @@ func lockDirectory(directory string) (*os.File, error) {
 func (cluster *Cluster) launchNodes(ctx context.Context, options Options) (err error) {
 	cluster.withdrawManifest()
 	if cluster.file, cluster.links, err = prepareDirectory(options); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Join(cluster.directory, "logs"), 0o755); err != nil {
 		return err
 	}
 	for _, id := range listActiveNodes(cluster.file.Cluster) {

@@ -166,6 +166,9 @@ func (process *process) handleResponse(token uint64, response *protocol.Response
 	if response.Code == protocol.CodeInvalidRequest && process.engine.GetStatus().ServingMapVersion < call.servingMapVersion && process.cluster.GetMapVersion() < call.servingMapVersion {
 		call.Response.Code = protocol.CodeHomeUnreachable // The node has neither the new configuration nor a packet from a peer that has.
 	}
+	if response.Code == protocol.CodeInvalidRequest && process.cluster.CountRecoveries() < simulator.cluster.CountRecoveries() {
+		call.Response.Code = protocol.CodeHomeUnreachable // Likewise for an id that names a new incarnation.
+	}
 	if wait := simulator.now - max(call.Start, process.resumedAt); wait > maxResponseTime && process.node.processor == nil {
 		simulator.reportViolation("%v took wait=%v, more than %v", call, wait, maxResponseTime)
 	}
@@ -195,6 +198,7 @@ func (simulator *Simulator) finishCall(call *Call) {
 func (simulator *Simulator) checkCallResult(call *Call) {
 	request, code := &call.Request, call.Response.Code
 	simulator.checkMapCoverage(call)
+	simulator.checkRemoteDurability(call)
 	switch {
 	case code == protocol.CodePoolInUse:
 		first, calls := call, simulator.recorder.calls

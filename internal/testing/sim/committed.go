@@ -40,6 +40,8 @@ type committedPool struct {
 	lastAllocatedAt time.Duration
 	// deletedAt holds the time at which each shard committed the pool's tombstone.
 	deletedAt map[topology.ShardID]time.Duration
+	// hasUnknownTotals is set if a shard had dropped its counters before a settlement.
+	hasUnknownTotals bool
 	// overdraftSites is the origin's, and outlives its tombstone, of which a broker learns later.
 	overdraftSites protocol.SiteSet
 }
@@ -147,7 +149,16 @@ func (simulator *Simulator) GetFreeUnits(id topology.ShardID, pool string) int64
 
 // GetLeader returns the node that has led a shard in the highest term.
 func (simulator *Simulator) GetLeader(id topology.ShardID) topology.NodeID {
-	return simulator.committed.getShard(id).leader
+	leader := simulator.committed.getShard(id).leader
+	if simulator.config.SkipsStateChecks { // No check has observed the leaderships.
+		var term uint64
+		for _, node := range simulator.ListSiteNodes(id.GetSiteIndex()) {
+			if status, found := simulator.nodes[node].findReplica(id); found && status.HasLeader && status.Term > term {
+				leader, term = status.Leader, status.Term
+			}
+		}
+	}
+	return leader
 }
 
 // DeclareLost says that the scenario has destroyed every copy of a shard, which is outside the fault
@@ -254,6 +265,9 @@ func (simulator *Simulator) updatePool(id topology.ShardID, previous, current *l
 		if !previous.IsDeleted() {
 			pool.deletedAt[id] = simulator.now
 		}
+		return nil
+	}
+	if pool.hasUnknownTotals {
 		return nil
 	}
 	if previous != nil {

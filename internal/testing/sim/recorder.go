@@ -23,8 +23,10 @@ var operationNames = map[protocol.Operation]string{
 	protocol.OperationGrant: "grant", protocol.OperationGetGrant: "read", protocol.OperationConfirm: "confirm",
 	protocol.OperationRelease: "release", protocol.OperationCancel: "cancel", protocol.OperationAdjust: "adjust",
 	protocol.OperationCreatePool: "create", protocol.OperationDeletePool: "delete", protocol.OperationOpenPool: "open", protocol.OperationClosePool: "close",
-	protocol.OperationExtend: "extend", protocol.OperationReadPools: "read_pools", protocol.OperationListGrants: "list_grants",
+	protocol.OperationPlacePool: "place",
+	protocol.OperationExtend:    "extend", protocol.OperationReadPools: "read_pools", protocol.OperationListGrants: "list_grants",
 	protocol.OperationReadEvents: "read_events", protocol.OperationVerifyRaise: "verify_raise",
+	protocol.OperationRecoverShard: "recover_shard", protocol.OperationRecoverNode: "recover_node",
 }
 
 // codeNames uses the problem codes of the HTTP API, which history.ParseProblemCode reads.
@@ -34,9 +36,10 @@ var codeNames = map[protocol.Code]string{
 	protocol.CodeConfirmed: "confirmed", protocol.CodeReleaseExceedsGrant: "release_exceeds_grant", protocol.CodeLimitTooLarge: "limit_too_large",
 	protocol.CodeGrantNotFound: "grant_not_found", protocol.CodePoolNotFound: "pool_not_found",
 	protocol.CodePoolExists: "pool_exists", protocol.CodePoolDeleted: "pool_deleted", protocol.CodePoolInUse: "pool_in_use",
+	protocol.CodeCopyUnreachable: "copy_unreachable", protocol.CodeSingleSite: "invalid_request",
 	protocol.CodePoolClosed: "pool_closed", protocol.CodeTooManySaleCalls: "invalid_request",
 	protocol.CodeInvalidRequest: "invalid_request", protocol.CodeRightsUnreachable: "rights_unreachable",
-	protocol.CodeHomeUnreachable: "home_unreachable", protocol.CodeOverloaded: "overloaded", protocol.CodeTimeout: "timeout",
+	protocol.CodeHomeUnreachable: "home_unreachable", protocol.CodeOverloaded: "overloaded", protocol.CodeTimeout: "timeout", protocol.CodeRecovering: "recovering",
 }
 
 var historyOperations = map[protocol.Operation]history.Operation{
@@ -118,7 +121,7 @@ func (simulator *Simulator) convertCall(call *Call) history.Call {
 	}
 	switch {
 	case response.Code == 0:
-	case response.Code.IsRetryable() || simulator.isUseOfForgottenID(call):
+	case response.Code.IsRetryable() || simulator.isUseOfForgottenID(call) || simulator.isUnverified(call):
 		converted.Result = history.ResultUnavailable
 	case response.Code == protocol.CodePoolNotFound && request.ID != "" && simulator.hasDeletionDuring(call):
 		// Outcomes last as long as their pool, so an earlier copy of the call may have taken effect.

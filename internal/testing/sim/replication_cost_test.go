@@ -51,7 +51,9 @@ func measureReplicationCost(tb testing.TB, seed uint64, shardsPerSite int, write
 func TestReplicationCost(t *testing.T) {
 	longtest.SkipByDefault(t)
 	t.Parallel()
-	for writeRate, limit := range map[float64]replicationCost{0: {packets: 59, wakeups: 54}, 30: {packets: 171, wakeups: 412, fsyncs: 195}} {
+	// The off-site copy has two updates a second. Each has a timer, a read, a packet, a write and an acknowledgement.
+	const copyPackets, copyWakeups = 2 * 2, 2 * 5
+	for writeRate, limit := range map[float64]replicationCost{0: {packets: 59, wakeups: 54}, 30: {packets: 171 + copyPackets, wakeups: 412 + copyWakeups, fsyncs: 195}} {
 		const seedCount = 8 // The timer phases of one seed change the idle wakeups by up to 4%.
 		var cost replicationCost
 		for seed := range uint64(seedCount) {

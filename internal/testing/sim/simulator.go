@@ -32,8 +32,8 @@ type Config struct {
 	HostCount int
 	// HasLongNames pads generated ids and pool names to the longest length that the API accepts.
 	HasLongNames bool
-	// SkipsStateChecks turns off the checks that read every row after every commit, and with them GetTotals,
-	// GetLeader and Finish.
+	// SkipsStateChecks turns off the checks that read every row after every commit, and with them GetTotals
+	// and Finish.
 	SkipsStateChecks bool
 	// MinRoundTrip and MaxRoundTrip bound the round trip that is drawn for each pair of sites. The
 	// defaults are 30 ms and 150 ms.
@@ -60,6 +60,7 @@ type Simulator struct {
 	contacts  []*contact
 	oversell  oversellChecker
 	feed      feedConsumer
+	loss      lossState
 	recorder  recorder
 	tracer    tracer
 
@@ -82,7 +83,7 @@ func New(config Config) *Simulator {
 	simulator := &Simulator{
 		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), cluster: buildCluster(config),
 		nodes: map[topology.NodeID]*node{}, committed: newCommittedState(), recorder: newRecorder(),
-		groups: map[topology.ShardID]*raftGroup{}, oversell: newOversellChecker(), feed: newFeedConsumer(),
+		groups: map[topology.ShardID]*raftGroup{}, oversell: newOversellChecker(), feed: newFeedConsumer(), loss: newLossState(),
 		tracer: newTracer(config.Trace), progressFrom: deadline.Never, statistics: Statistics{},
 	}
 	simulator.network = newNetwork(simulator)

@@ -1,0 +1,380 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// "Import" in spec/settlement.md.
+
+// maxLostClaims bounds the search for a raise's decision under a claim number that its home has lost.
+const maxLostClaims = 16
+
+// conflictError says why a call contradicts the records.
+type conflictError string
+
+func (conflict conflictError) Error() string { return string(conflict) }
+
+const errOtherOutcome conflictError = "the id was decided with other parameters or another outcome"
+
+// scratchStore discards its rows, and keeps its records to itself.
+type scratchStore struct {
+	Store
+	records map[string][]byte
+}
+
+func (*scratchStore) PutRow(string, []byte) {}
+func (*scratchStore) DeleteRow(string)      {}
+
+func (store *scratchStore) PutRecord(key string, value []byte) {
+	store.records[key] = slices.Clone(value)
+}
+
+func (store *scratchStore) GetRecord(key string) (value []byte, found bool, err error) {
+	if value, found = store.records[key]; found {
+		return value, true, nil
+	}
+	return store.Store.GetRecord(key)
+}
+
+// NewScratch returns a Ledger on the committed rows whose changes are never saved.
+func (ledger *Ledger) NewScratch() (*Ledger, error) {
+	scratch, err := Load(&scratchStore{ledger.store, map[string][]byte{}})
+	if err == nil {
+		scratch.wallMillis, scratch.clock = ledger.wallMillis, ledger.clock
+	}
+	return scratch, err
+}
+
+// importer applies the calls on one id.
+type importer struct {
+	*Ledger
+	placement Placement
+	id        string
+	record    Record
+	found     bool
+	result    protocol.ImportResult
+}
+
+// ApplyImport saves the calls that the records lack. It changes neither free units nor counts. After a conflict some
+// calls may be saved, so the caller must first try it on a scratch Ledger.
+func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import) (_ protocol.ImportResult, err error) {
+	current := importer{Ledger: ledger, placement: placement, id: imported.ID}
+	if imported.ID != "" {
+		current.record, current.found, err = ledger.GetRecord(imported.ID)
+	}
+	isApplied := make([]bool, len(imported.Calls))
+	for first := 0; err == nil && first < len(imported.Calls); {
+		if isApplied[first] {
+			first++
+			continue
+		}
+		index := current.selectNextCall(imported.Calls, isApplied, first)
+		isApplied[index] = true
+		var isAdded bool
+		if isAdded, err = current.applyCall(&imported.Calls[index]); isAdded {
+			current.result.AddedCount++
+		}
+		if conflict, isConflict := errors.AsType[conflictError](err); isConflict && isOptionalRelease(&imported.Calls[index]) {
+			err = nil
+		} else if isConflict {
+			return protocol.ImportResult{Conflict: string(conflict), CallIndex: index}, nil
+		}
+	}
+	if err == nil && current.record.State == protocol.StateHeld {
+		current.resolveHold(imported.HoldAction)
+	}
+	return current.result, err
+}
+
+// selectNextCall returns first, unless that releases all that remains and has reported fewer units than the record has.
+// A partial release without a response then preceded it, and would exceed the grant afterwards.
+func (current *importer) selectNextCall(calls []protocol.ImportedCall, isApplied []bool, first int) int {
+	call := &calls[first]
+	if call.Request.Operation != protocol.OperationRelease || call.Request.Quantity != 0 || call.Response == nil || call.IsUncertain() || call.Response.Released == 0 {
+		return first
+	}
+	pool, remaining, _ := current.record.SelectReleasedItem(&call.Request)
+	for index := first + 1; index < len(calls) && remaining > call.Response.Released; index++ {
+		request := &calls[index].Request
+		if !isApplied[index] && calls[index].IsUncertain() && request.Operation == protocol.OperationRelease &&
+			(pool == "" || request.Pool == pool) && request.Quantity > 0 && request.Quantity <= remaining-call.Response.Released {
+			return index
+		}
+	}
+	return first
+}
+
+// isOptionalRelease reports whether call is a release or a cancel that is not known to have returned a unit.
+func isOptionalRelease(call *protocol.ImportedCall) bool {
+	operation := call.Request.Operation
+	return operation == protocol.OperationCancel && call.IsUncertain() || operation == protocol.OperationRelease && call.Response != nil && call.Response.Released == 0
+}
+
+// changePools is changeQuarantine for several pools, and adds the effect to the result.
+func (current *importer) changePools(items []Item, change func()) {
+	if len(items) == 0 {
+		change()
+		return
+	}
+	pool := current.openPool(items[0].Pool)
+	previousUnits := pool.row.RetiredUnits
+	pool.changeQuarantine(func() { current.changePools(items[1:], change) })
+	results := &current.result.Items
+	index := slices.IndexFunc(*results, func(item protocol.Item) bool { return item.Pool == pool.Name })
+	if index < 0 {
+		index, *results = len(*results), append(*results, protocol.Item{Pool: pool.Name})
+	}
+	item, _ := current.record.FindItem(pool.Name)
+	(*results)[index].Quantity += pool.row.RetiredUnits - previousUnits
+	(*results)[index].Remaining = item.Remaining
+}
+
+func (current *importer) changeRecord(change func()) {
+	current.changePools(slices.Collect(current.record.RangeItems), change)
+}
+
+func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, err error) {
+	switch request, operation := &call.Request, call.Request.Operation; {
+	case operation != protocol.OperationAdjust && slices.ContainsFunc(request.ListItems(), func(item protocol.Item) bool { return item.Quantity < 0 || item.Quantity > protocol.MaxUnits }),
+		max(request.Quantity, -request.Quantity) > protocol.MaxUnits:
+		return false, conflictError("the quantity is out of range")
+	case operation == protocol.OperationCreatePool:
+		return current.importCreation(request)
+	case operation == protocol.OperationIncreaseLimit:
+		return current.importIncrease(request)
+	case operation == protocol.OperationGrant || operation == protocol.OperationAdjust:
+		return current.importDecision(call)
+	case current.record.IsAdjustment:
+		return false, errOtherOutcome
+	case call.IsUncertain() && current.record.State == protocol.StateHeld && current.record.GetExpiryMillis() < current.wallMillis:
+		return false, nil // The hold may have expired first.
+	case operation == protocol.OperationCancel:
+		return current.importCancel(call), nil
+	case !current.found:
+		return false, conflictError("neither the shard nor the file has the grant; add its line, or remove this one if its pool was deleted")
+	case operation == protocol.OperationConfirm:
+		return current.importConfirm(call)
+	case operation == protocol.OperationExtend:
+		return current.importExtension(call)
+	case operation == protocol.OperationRelease:
+		return current.importRelease(call)
+	default:
+		return false, conflictError(fmt.Sprintf("operation=%d cannot be imported", operation))
+	}
+}
+
+// HasCreation reports whether this shard, as the origin, has a record of the pool's creation.
+func (ledger *Ledger) HasCreation(pool string) (found bool, err error) {
+	_, found, err = ledger.store.GetRecord(limitRecordPrefix + pool)
+	return found, err
+}
+
+func (current *importer) importCreation(request *protocol.Request) (isAdded bool, err error) {
+	if found, err := current.HasCreation(request.Pool); found || err != nil {
+		return false, err
+	}
+	current.changePools([]Item{{Pool: request.Pool}}, func() {
+		pool := current.AddPool(request.Pool, request.Quantity)
+		pool.AdjustLimit(request.Quantity)
+		pool.SaveLimitRecord()
+	})
+	return true, nil
+}
+
+func getImportedClaim(request *protocol.Request) uint32 {
+	return cmp.Or(request.Query, &protocol.Query{}).Claim
+}
+
+func (current *importer) importIncrease(request *protocol.Request) (isAdded bool, err error) {
+	current.result.Claim = getImportedClaim(request)
+	for claim := range current.result.Claim + maxLostClaims {
+		switch isApplied, found, err := current.GetIncreaseDecision(request.ID, claim); {
+		case isApplied || err != nil:
+			current.result.Claim = claim
+			return false, err
+		case found:
+			current.result.Claim = max(current.result.Claim, claim+1)
+		}
+	}
+	current.changePools([]Item{{Pool: request.Pool}}, func() {
+		current.GetPool(request.Pool).IncreaseLimit(request.ID, current.result.Claim, request.Quantity)
+	})
+	return true, nil
+}
+
+func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bool, err error) {
+	request, record, outcome := &call.Request, &current.record, protocol.OutcomeGranted
+	if call.IsSoldOut() {
+		outcome = protocol.OutcomeSoldOut
+	}
+	if request.Operation == protocol.OperationAdjust {
+		current.result.Claim, err = current.GetClaim(current.id)
+	}
+	if current.found && (!record.MatchesRequest(request) || record.Outcome != outcome) {
+		return false, errOtherOutcome
+	} else if current.found || err != nil {
+		return false, err
+	}
+	*record, current.found = NewRecord(request), true
+	switch record.Outcome = outcome; {
+	case call.IsSoldOut():
+		if record.IsCart() {
+			record.ShortPool = call.Response.Grant.Pool
+		}
+		current.PutRecord(current.id, record)
+	case record.IsAdjustment && record.Quantity > 0:
+		if claim := getImportedClaim(request); claim > current.result.Claim {
+			current.Unclaim(current.id, claim-1)
+		}
+		current.PutRecord(current.id, record)
+	case record.IsAdjustment:
+		current.changeRecord(func() { current.GetPool(record.Pool).decreaseLimit(current.placement, -record.Quantity) })
+		current.SaveDecrease(current.id, record)
+	default:
+		if record.TTLMillis > 0 {
+			record.ExpiresAtMillis = current.getExpiry(call)
+		}
+		current.changeRecord(func() {
+			if record.IsCart() {
+				current.GrantCart(current.id, record)
+			} else {
+				current.GetPool(record.Pool).Grant(current.id, record)
+			}
+		})
+	}
+	return true, nil
+}
+
+func (current *importer) getExpiry(call *protocol.ImportedCall) int64 {
+	return cmp.Or(call.GetExpiryMillis(), current.wallMillis+call.Request.TTLMillis)
+}
+
+func (current *importer) importConfirm(call *protocol.ImportedCall) (isAdded bool, err error) {
+	record := &current.record
+	switch {
+	case record.ConfirmedUnits > 0:
+		return false, nil
+	case record.Remaining > 0:
+		current.changeRecord(func() { current.Confirm(current.id, record) })
+	case record.State != protocol.StateReleased:
+		return false, conflictError("the id was refused, or its hold has expired")
+	}
+	// The file may list a release before the confirm that it followed.
+	var totalUnits int64
+	for index, units := range listReportedUnits(call, record) {
+		if totalUnits += units; record.IsCart() {
+			record.Items[index].ConfirmedUnits = units
+		}
+	}
+	if totalUnits = cmp.Or(totalUnits, record.Quantity); totalUnits != record.ConfirmedUnits {
+		record.ConfirmedUnits = totalUnits
+		current.PutRecord(current.id, record)
+	}
+	return true, nil
+}
+
+// listReportedUnits returns the remaining units of each item in the response of call, or else in record.
+func listReportedUnits(call *protocol.ImportedCall, record *Record) (units []int64) {
+	reported := cmp.Or(call.Response, &protocol.Response{}).Grant
+	reportedItems := cmp.Or(reported.Cart, &protocol.Cart{}).Items
+	for item := range record.RangeItems {
+		if index := slices.IndexFunc(reportedItems, func(other protocol.Item) bool { return other.Pool == item.Pool }); index >= 0 {
+			item.Remaining = reportedItems[index].Remaining
+		} else if !record.IsCart() {
+			item.Remaining = cmp.Or(reported.Remaining, item.Remaining)
+		}
+		units = append(units, item.Remaining)
+	}
+	return units
+}
+
+func (current *importer) importExtension(call *protocol.ImportedCall) (isAdded bool, err error) {
+	request, record := &call.Request, &current.record
+	if _, found, err := current.GetExtension(current.id, request.ReleaseID, record); found || err != nil || record.State != protocol.StateHeld {
+		return false, err
+	}
+	current.Extend(current.id, request.ReleaseID, record, current.getExpiry(call), 0)
+	extension := ExtensionRecord{TTLMillis: request.TTLMillis, Code: protocol.CodeOK, ExpiresAtMillis: current.getExpiry(call), Remaining: listReportedUnits(call, record)}
+	current.PutExtension(current.id, request.ReleaseID, record, extension)
+	return true, nil
+}
+
+func (current *importer) importRelease(call *protocol.ImportedCall) (isAdded bool, err error) {
+	request, record := &call.Request, &current.record
+	itemPool, remaining, code := record.SelectReleasedItem(request)
+	if code != protocol.CodeOK {
+		return false, conflictError("the release must name one of the grant's pools")
+	}
+	releaseID := GetReleaseID(request.ReleaseID, itemPool)
+	switch saved, found, err := current.GetRelease(current.id, releaseID, record); {
+	case found && (saved.Quantity != request.Quantity || saved.Pool != itemPool):
+		return false, conflictError("the release id was used with other parameters")
+	case found || err != nil:
+		return false, err
+	case request.Quantity > remaining:
+		return false, conflictError(fmt.Sprintf("quantity=%d exceeds remaining=%d", request.Quantity, remaining))
+	}
+	release := ReleaseRecord{Quantity: request.Quantity, Released: cmp.Or(request.Quantity, remaining), Pool: itemPool}
+	release.Remaining = remaining - release.Released
+	if call.Response != nil && !call.IsUncertain() {
+		release.Released, release.Remaining = call.Response.Released, call.Response.Grant.Remaining
+	}
+	if release.Released == 0 && record.State == protocol.StateHeld && itemPool == "" {
+		current.returnItems(protocol.EventExpired, "", "", 0)
+	}
+	current.returnItems(protocol.EventReleased, request.ReleaseID, itemPool, request.Quantity)
+	current.PutRelease(current.id, releaseID, record, release)
+	return true, nil
+}
+
+// returnItems returns quantity of itemPool. Their zero values stand for all.
+func (current *importer) returnItems(eventType protocol.EventType, releaseID, itemPool string, quantity int64) {
+	for _, item := range slices.Collect(current.record.RangeItems) {
+		if item.Remaining > 0 && (itemPool == "" || itemPool == item.Pool) {
+			current.changePools([]Item{item}, func() {
+				current.GetPool(item.Pool).Release(current.id, &current.record, cmp.Or(quantity, item.Remaining), eventType, releaseID)
+			})
+		}
+	}
+}
+
+func (current *importer) importCancel(call *protocol.ImportedCall) (isAdded bool) {
+	request, record := &call.Request, &current.record
+	if record.HasCancelResult || request.IfHeld && record.State == protocol.StateConfirmed {
+		return false
+	}
+	if call.Response != nil && call.Response.Grant.State == protocol.StateExpired && record.State == protocol.StateHeld {
+		current.returnItems(protocol.EventExpired, "", "", 0)
+	}
+	record.Outcome, record.HasCancelResult, current.found = cmp.Or(record.Outcome, protocol.OutcomeCancelled), true, true
+	if record.IsCancelled = record.Remaining > 0; record.IsCancelled {
+		current.returnItems(protocol.EventCancelled, "", "", 0)
+	} else {
+		current.PutRecord(current.id, record)
+	}
+	return true
+}
+
+// resolveHold uses the wall clock, because the shard time of the hold's deadline ended with its incarnation.
+func (current *importer) resolveHold(action protocol.HoldAction) {
+	record := &current.record
+	current.result.HeldUntilMillis = record.GetExpiryMillis()
+	switch remainingMillis := record.GetExpiryMillis() - current.wallMillis; {
+	case action == protocol.HoldConfirm:
+		current.changeRecord(func() { current.Confirm(current.id, record) })
+	case action == protocol.HoldExpire || remainingMillis < 0:
+		current.returnItems(protocol.EventExpired, "", "", 0)
+	default:
+		current.changeRecord(func() {
+			current.RemoveHold(current.id, record)
+			record.DeadlineMillis = current.clock.Time.Milliseconds() + remainingMillis + 1
+			current.AddHold(current.id, record)
+			current.PutRecord(current.id, record)
+		})
+	}
+}
