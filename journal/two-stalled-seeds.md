@@ -23,3 +23,8 @@ The snapshot took 820 consecutive requests in 1.5 s, with no gap over 15 ms. Ent
 
 The oracle's limit of 2 s ignores the transfer's size. It is unchanged, because an exemption for every snapshot would hide a transfer that
 pauses or restarts. An allowance for each chunk that advances the transfer would not, but the simulator does not observe chunks.
+
+## The watchdog depended on speed
+
+Seed 33 needs over 36 CPU-seconds. While several sweeps shared the cores, it exceeded the 2 minutes of real time after which a seed counted as an infinite loop.
+That timeout is now 20 minutes. No limit in simulated time changed.

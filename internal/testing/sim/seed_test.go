@@ -22,7 +22,7 @@ var (
 	firstSeed   = flag.Uint64("seed", 1, "first seed of TestSeeds")
 	seedCount   = flag.Uint64("seeds", longtest.SelectSweep[uint64](16, 64), "number of seeds that TestSeeds runs, on GOMAXPROCS cores")
 	maxFailures = flag.Int64("max-failures", 5, "number of failing seeds or sequences after which a test stops")
-	seedTimeout = flag.Duration("seed-timeout", 2*time.Minute, "real time after which one seed counts as an infinite loop")
+	seedTimeout = flag.Duration("seed-timeout", 20*time.Minute, "real time after which one seed counts as an infinite loop")
 	variantName = flag.String("variant", "", "variant that every seed runs, instead of the one that it selects")
 	tracePath   = flag.String("trace-file", "", "file for the readable trace of one seed or scenario")
 )
