@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
@@ -12,8 +13,10 @@ import (
 // maskedRefusalPattern matches the 503 by which a proxy or client passes on a shard's refusal of a retry.
 var maskedRefusalPattern = regexp.MustCompile(`its retry failed: escrowd: (pool_closed|pool_not_found|pool_deleted|grant_not_found|id_conflict)\b`)
 
+// showsUnavailability is false if a stopping node sends its caller to another. The limit on retry loops covers that call.
 func (call *call) showsUnavailability() bool {
-	return call.Status == http.StatusServiceUnavailable && call.body.Reason != "overloaded" && !maskedRefusalPattern.MatchString(call.Body)
+	return call.Status == http.StatusServiceUnavailable && call.body.Reason != "overloaded" &&
+		!strings.Contains(call.Body, `"detail":"the node is stopping"`) && !maskedRefusalPattern.MatchString(call.Body)
 }
 
 // checkProgress checks, for each interval in which the cluster must be available, that no client retries for longer
