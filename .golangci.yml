@@ -31,12 +31,21 @@ linters:
           files:
             - "$all"
             - "!$test"
-            - "!**/internal/cli/**"
             - "!**/internal/testing/**"
             - "!**/benchmarks/**"
             - "!**/tests/failpointcheck/**"
           deny:
-            - { pkg: github.com/escrowd/escrowd/internal/testing, desc: only commands and tests use test tooling }
+            - { pkg: github.com/escrowd/escrowd/internal/testing, desc: the binary contains no test support }
+        tools:
+          files:
+            - "$all"
+            - "!$test"
+            - "!**/internal/cli/**"
+            - "!**/internal/tools/**"
+            - "!**/internal/testing/**"
+            - "!**/benchmarks/**"
+          deny:
+            - { pkg: github.com/escrowd/escrowd/internal/tools, desc: only commands and tests use the load and cluster tools }
         raft:
           files:
             - "$all"

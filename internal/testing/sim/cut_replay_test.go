@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	workloadfile "github.com/escrowd/escrowd/internal/testing/workload"
+	workloadfile "github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 func (replay *replay) placePools() {

@@ -9,7 +9,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/testing/history"
+	"github.com/escrowd/escrowd/internal/tools/history"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
-	workloadfile "github.com/escrowd/escrowd/internal/testing/workload"
+	workloadfile "github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 // The workload has a twentieth of the pools of tiers-200 at the same rate per pool, so that many small ones sell out.

@@ -3,7 +3,7 @@ package bench
 import (
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 func TestWorstGoodputIgnoresPartialSeconds(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/escrowd/escrowd/client"
-	"github.com/escrowd/escrowd/internal/testing/history"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/history"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 // itemIndexShift puts the index of a cart's item above every Attempt.Sequence.

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/testing/apitest"
-	"github.com/escrowd/escrowd/internal/testing/history"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/history"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 func TestProxyResponseIsRecordedAsUnexpected(t *testing.T) {

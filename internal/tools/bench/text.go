@@ -10,8 +10,8 @@ import (
 	"sync"
 	"text/tabwriter"
 
-	"github.com/escrowd/escrowd/internal/testing/history"
-	"github.com/escrowd/escrowd/internal/testing/loadgen"
+	"github.com/escrowd/escrowd/internal/tools/history"
+	"github.com/escrowd/escrowd/internal/tools/loadgen"
 )
 
 func (wait Milliseconds) String() string {

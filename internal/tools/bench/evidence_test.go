@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/testing/apitest"
-	"github.com/escrowd/escrowd/internal/testing/history"
-	"github.com/escrowd/escrowd/internal/testing/loadgen"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/history"
+	"github.com/escrowd/escrowd/internal/tools/loadgen"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 // serveGrantsOnly acknowledges every grant, and refuses the batches of the read-back.

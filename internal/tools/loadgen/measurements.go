@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/testing/history"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/history"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 // Class is a kind of request whose waits are reported together. Bare ids appear only in the last three.

@@ -14,8 +14,8 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/escrowd/escrowd/internal/testing/history"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/history"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 // WorstSecondsReport holds the extremes of Report.Seconds, which an average over the run would hide.

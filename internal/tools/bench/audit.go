@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/client"
-	"github.com/escrowd/escrowd/internal/testing/history"
+	"github.com/escrowd/escrowd/internal/tools/history"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 const connectTimeout = 30 * time.Second

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 func TestOverlappingFaultsEndWithTheLastOne(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
-	"github.com/escrowd/escrowd/internal/testing/loadgen"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
+	"github.com/escrowd/escrowd/internal/tools/loadgen"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 // Cluster is the cluster under test.

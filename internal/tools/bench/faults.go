@@ -11,8 +11,8 @@ import (
 	"sync"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 func (run *Run) listOwnFaults() []workload.Fault {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 // Drivers.

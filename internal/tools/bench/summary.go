@@ -5,7 +5,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/escrowd/escrowd/internal/testing/loadgen"
+	"github.com/escrowd/escrowd/internal/tools/loadgen"
 )
 
 // WriteSummary prints the main figures as one line of name=value pairs. Waits are in milliseconds, costs are per

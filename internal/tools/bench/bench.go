@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/testing/history"
-	"github.com/escrowd/escrowd/internal/testing/loadgen"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/history"
+	"github.com/escrowd/escrowd/internal/tools/loadgen"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 const (

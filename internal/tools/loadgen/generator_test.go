@@ -13,9 +13,9 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/testing/history"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/history"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 // mockSite grants every request. It remembers the ids unless isForgetful is set.

@@ -15,9 +15,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/escrowd/escrowd/internal/testing/history"
-	"github.com/escrowd/escrowd/internal/testing/loadgen"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/history"
+	"github.com/escrowd/escrowd/internal/tools/loadgen"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 const recordVersion = 1

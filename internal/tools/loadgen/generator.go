@@ -12,8 +12,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
-	"github.com/escrowd/escrowd/internal/testing/history"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/history"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 const (
