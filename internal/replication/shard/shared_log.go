@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/wal"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 
 // sharedLog is the node's WAL. Offsets count the record bytes appended since the ReplicaManager was created.
 type sharedLog struct {
-	wal                  *storage.WAL
+	wal                  *wal.WAL
 	appendedOffset       int
 	flushedOffset        int
 	durableOffset        int
@@ -104,7 +104,7 @@ func (m *ReplicaManager) measureFlush() {
 	if m.log.hasProgressed {
 		duration := m.clock - m.log.progressTime
 		m.log.flushDuration, m.log.sustainedFlushDuration = duration, min(duration, m.log.flushDuration)
-		m.log.pacer.recordLatency(duration / storage.WritesPerFlush)
+		m.log.pacer.recordLatency(duration / wal.WritesPerFlush)
 		m.log.progressTime, m.log.hasProgressed = m.clock, false
 	}
 }

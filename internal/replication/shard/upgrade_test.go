@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/wal"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
@@ -85,7 +86,7 @@ func (s *testSite) findNewestDiskVersion(node *testNode) (version byte) {
 		}
 		version = max(version, data[0])
 	}
-	if _, _, err := storage.OpenWAL(copied, &disk.QueueExecutor{}, storage.WALOptions{}, func(_ uint64, data []byte) error {
+	if _, _, err := wal.Open(copied, &disk.QueueExecutor{}, wal.Options{}, func(_ uint64, data []byte) error {
 		version = max(version, data[0])
 		return nil
 	}); err != nil {

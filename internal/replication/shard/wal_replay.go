@@ -8,11 +8,12 @@ import (
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/wal"
 )
 
 // replayLog adds to damages the replicas whose records do not continue their checkpoints.
 func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) error {
-	options := storage.WALOptions{
+	options := wal.Options{
 		SegmentSize: m.config.Tuning.CheckpointBytes / segmentsPerCheckpoint, KeepValidPrefix: m.isReplicated(),
 		MustExist: len(m.replicas)+len(damages) > 0, // The WAL is created before the first checkpoint.
 
@@ -21,7 +22,7 @@ func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) e
 		},
 	}
 	hasReplayed := map[*replica]bool{}
-	wal, report, err := storage.OpenWAL(m.config.FS, m.config.Executor, options, func(_ uint64, data []byte) error {
+	opened, report, err := wal.Open(m.config.FS, m.config.Executor, options, func(_ uint64, data []byte) error {
 		m.log.checkpointOffset -= len(data) // Replayed records count toward the next checkpoint.
 		var record logRecord
 		if err := decodeFromDisk(data, &record); err != nil {
@@ -55,7 +56,7 @@ func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) e
 	if err != nil {
 		return err
 	}
-	m.log.wal = wal
+	m.log.wal = opened
 	if report.Corruption != nil {
 		failpoint.Count("corrupt_wal_suffix_dropped")
 		m.config.Logger.Error("the WAL is damaged; fetching its suffix from peers", "error", report.Corruption)

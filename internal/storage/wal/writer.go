@@ -1,4 +1,4 @@
-package storage
+package wal
 
 import "github.com/escrowd/escrowd/internal/storage/disk"
 

@@ -1,4 +1,4 @@
-package storage
+package wal
 
 import (
 	"bytes"
@@ -6,11 +6,12 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
-// WALRecovery describes what OpenWAL found.
-type WALRecovery struct {
+// Recovery describes what Open found.
+type Recovery struct {
 	// FirstSegment is the lowest segment on disk that had not been released, or 0 if there was none.
 	FirstSegment uint64
 	// TornTail reports that an incomplete last flush was dropped. Corruption of
@@ -24,7 +25,7 @@ type WALRecovery struct {
 // sequence numbers, and classifies what follows it.
 type walScanner struct {
 	replay   func(segment uint64, record []byte) error
-	recovery WALRecovery
+	recovery Recovery
 	bounds   walBounds
 
 	segments     []*segment // those that hold replayed frames
@@ -35,7 +36,7 @@ type walScanner struct {
 // scanLog skips the segments below the bounds. They are obsolete, so neither a gap nor damage among them matters.
 func (s *walScanner) scanLog(fs disk.FS, numbers []uint64) error {
 	bounds, err := readBounds(fs)
-	if err != nil && !errors.Is(err, ErrCorrupt) {
+	if err != nil && !errors.Is(err, storage.ErrCorrupt) {
 		return err
 	}
 	s.bounds = bounds
@@ -56,19 +57,19 @@ func (s *walScanner) scanLog(fs disk.FS, numbers []uint64) error {
 func (s *walScanner) scanSegment(fs disk.FS, number uint64) error {
 	name := formatSegmentName(number)
 	var version uint32
-	data, err := ReadFile(fs, name)
+	data, err := storage.ReadFile(fs, name)
 	if err == nil {
-		version, err = DecodeFileHeader(name, WALMagic, data)
+		version, err = storage.DecodeFileHeader(name, storage.WALMagic, data)
 	}
-	if errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, storage.ErrCorrupt) {
 		s.recovery.Corruption = cmp.Or(s.recovery.Corruption, err)
 	} else if err != nil {
 		return err
 	}
 	if s.recovery.Corruption != nil {
-		return nil //nolint:nilerr // OpenWAL decides whether corruption is fatal.
+		return nil //nolint:nilerr // Open decides whether corruption is fatal.
 	}
-	start := findFrameBoundary(data, version, FileHeaderSize)
+	start := findFrameBoundary(data, version, storage.FileHeaderSize)
 	end := start
 	if !s.recovery.TornTail {
 		if end, err = s.replayFrames(number, version, data, start); err != nil {
@@ -86,7 +87,7 @@ func (s *walScanner) scanSegment(fs disk.FS, number uint64) error {
 // findFrameBoundary returns the first offset from minOffset at which a frame of
 // the segment data can start, or len(data).
 func findFrameBoundary(data []byte, version uint32, minOffset int) int {
-	if version == FirstFormatVersion {
+	if version == storage.FirstFormatVersion {
 		return minOffset
 	}
 	return min(disk.RoundUpToBlock(minOffset), len(data))
@@ -107,8 +108,8 @@ func (s *walScanner) replayFrames(number uint64, version uint32, data []byte, of
 		end := offset + frameHeaderSize + len(payload)
 		for len(payload) > 0 {
 			var record []byte
-			if record, payload, isValid = cutWALRecord(payload); !isValid {
-				return 0, NewCorruptionError(formatSegmentName(number), "malformed record in the frame at offset=%d", offset)
+			if record, payload, isValid = cutRecord(payload); !isValid {
+				return 0, storage.NewCorruptionError(formatSegmentName(number), "malformed record in the frame at offset=%d", offset)
 			}
 			if err := s.replay(number, record); err != nil {
 				return 0, err
@@ -131,7 +132,7 @@ func (s *walScanner) isNextFrame(header frameHeader) bool {
 // only after its predecessor is durable, so any header other than that of the
 // next frame proves that a durable frame was lost.
 func (s *walScanner) classifyRemainder(number uint64, data []byte, end int) {
-	prefix := ByteOrder.AppendUint64(nil, number)
+	prefix := storage.ByteOrder.AppendUint64(nil, number)
 	for offset := end; ; offset++ {
 		distance := bytes.Index(data[offset:], prefix)
 		if distance < 0 {
@@ -144,7 +145,7 @@ func (s *walScanner) classifyRemainder(number uint64, data []byte, end int) {
 		}
 		if offset != end || s.recovery.TornTail || !s.isNextFrame(header) {
 			s.recovery.TornTail = false
-			s.recovery.Corruption = NewCorruptionError(formatSegmentName(number),
+			s.recovery.Corruption = storage.NewCorruptionError(formatSegmentName(number),
 				"a frame before the one with sequence=%d at offset=%d is damaged or missing", header.sequence, offset)
 			return
 		}
@@ -158,23 +159,23 @@ func (s *walScanner) classifyRemainder(number uint64, data []byte, end int) {
 func (s *walScanner) truncateLog(fs disk.FS, numbers []uint64) error {
 	if len(numbers) > 0 && numbers[0] < s.bounds.firstSegment {
 		// The bounds may be readable without being durable, and their predecessor requires that segment.
-		if err := s.bounds.ReplaceFile(fs); err != nil {
+		if err := s.bounds.replaceFile(fs); err != nil {
 			return err
 		}
 	}
 	if s.recovery.Corruption == nil {
-		return s.eraseRemainder(fs, numbers, RemoveDurably)
+		return s.eraseRemainder(fs, numbers, storage.RemoveDurably)
 	}
 	// The copy comes first, because without the later segments the damage may look like a torn tail.
 	if len(s.segments) > 0 {
-		if err := copyToQuarantine(fs, s.getLastName()); err != nil {
+		if err := storage.CopyToQuarantine(fs, s.getLastName()); err != nil {
 			return err
 		}
 	}
-	if err := s.eraseRemainder(fs, numbers, func(fs disk.FS, name string) error { return QuarantineFiles(fs, name) }); err != nil {
+	if err := s.eraseRemainder(fs, numbers, func(fs disk.FS, name string) error { return storage.QuarantineFiles(fs, name) }); err != nil {
 		return err
 	}
-	return IgnoreNotExist(RemoveDurably(fs, boundsName))
+	return storage.IgnoreNotExist(storage.RemoveDurably(fs, boundsName))
 }
 
 func (s *walScanner) getLastName() string {
@@ -196,7 +197,18 @@ func (s *walScanner) eraseRemainder(fs disk.FS, numbers []uint64, removeSegment 
 	}
 	// After a failed sync the last frame can be readable from clean pages without
 	// being on disk. It may equally have been acknowledged, so it is written to a copy.
-	return ReplaceFile(fs, s.getLastName(), temporarySegmentName, func(file disk.File) error {
-		return WriteBulk(file, s.lastContent, 0)
+	return storage.ReplaceFile(fs, s.getLastName(), temporarySegmentName, func(file disk.File) error {
+		return storage.WriteBulk(file, s.lastContent, 0)
 	})
+}
+
+// CopyToQuarantine preserves the replayed records, for a caller that could not use all of them. It blocks, and must
+// directly follow Open.
+func (w *WAL) CopyToQuarantine() error {
+	for _, replayed := range w.segments[:len(w.segments)-1] {
+		if err := storage.CopyToQuarantine(w.fs, formatSegmentName(replayed.number)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,4 +1,4 @@
-package storage
+package wal
 
 import (
 	"bytes"
@@ -27,7 +27,7 @@ func TestWALSurvivesCrashes(t *testing.T) {
 			if random.IntN(4) == 0 {
 				fs.HaltAfter(random.IntN(12)) // A crash during recovery.
 			}
-			log, err := openTestWAL(fs, WALOptions{SegmentSize: (1 + random.IntN(8)) * disk.BlockSize, KeepValidPrefix: random.IntN(2) == 0})
+			log, err := openTestWAL(fs, Options{SegmentSize: (1 + random.IntN(8)) * disk.BlockSize, KeepValidPrefix: random.IntN(2) == 0})
 			if err == nil {
 				err = log.recovery.Corruption
 			}

@@ -1,4 +1,4 @@
-package storage_test
+package wal_test
 
 import (
 	"os"
@@ -11,6 +11,7 @@ import (
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
+	"github.com/escrowd/escrowd/internal/storage/wal"
 	"github.com/escrowd/escrowd/internal/testing/storagetest"
 )
 
@@ -74,7 +75,7 @@ func BenchmarkWALFlush(b *testing.B) {
 // measureFlushes flushes 1,000 bytes at a time, each after putCount puts of 100 bytes.
 func measureFlushes(b *testing.B, fs disk.FS, putCount int) {
 	executor, data := &goroutineExecutor{callbacks: make(chan func(), 8)}, make([]byte, 1000)
-	log, _, err := storage.OpenWAL(fs, executor, storage.WALOptions{}, nil)
+	log, _, err := wal.Open(fs, executor, wal.Options{}, nil)
 	storagetest.RequireNoError(b, err)
 	store, err := recordlog.Open(fs, executor, "records", recordlog.Options{})
 	storagetest.RequireNoError(b, err)

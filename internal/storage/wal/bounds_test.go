@@ -1,4 +1,4 @@
-package storage
+package wal
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/storagetest"
 )
@@ -19,14 +20,14 @@ func TestWALReportsTheLossOfAnyUsedSegment(t *testing.T) {
 			storagetest.RequireNoError(t, damaged.Remove(formatSegmentName(number)))
 		}
 		for range 2 {
-			if _, err := openTestWAL(damaged, WALOptions{}); !errors.Is(err, ErrCorrupt) {
+			if _, err := openTestWAL(damaged, Options{}); !errors.Is(err, storage.ErrCorrupt) {
 				t.Fatalf("lostNumbers=%v: err=%v, expected ErrCorrupt", lostNumbers, err)
 			}
 		}
-		log, err := openTestWAL(damaged, WALOptions{KeepValidPrefix: true})
+		log, err := openTestWAL(damaged, Options{KeepValidPrefix: true})
 		storagetest.RequireNoError(t, err)
-		storagetest.RequireError(t, log.recovery.Corruption, ErrCorrupt)
-		requireWAL(t, damaged, WALOptions{}, log.replayed)
+		storagetest.RequireError(t, log.recovery.Corruption, storage.ErrCorrupt)
+		requireWAL(t, damaged, Options{}, log.replayed)
 	}
 }
 
@@ -35,7 +36,7 @@ func zeroFrom(t *testing.T, fs disk.FS, firstSegment uint64, offset int64) {
 	numbers, err := listSegments(fs)
 	storagetest.RequireNoError(t, err)
 	for _, number := range numbers[slices.Index(numbers, firstSegment):] {
-		storagetest.RequireNoError(t, UseFile(fs, formatSegmentName(number), func(file disk.File) error {
+		storagetest.RequireNoError(t, storage.UseFile(fs, formatSegmentName(number), func(file disk.File) error {
 			size, _ := file.GetSize()
 			return disk.WriteAndSync(file, make([]byte, size-offset), offset)
 		}))
@@ -46,7 +47,7 @@ func zeroFrom(t *testing.T, fs disk.FS, firstSegment uint64, offset int64) {
 func TestWALReportsZerosUpToItsEnd(t *testing.T) {
 	for _, isReplicated := range []bool{false, true} {
 		fs := disk.NewMemoryFS()
-		log := requireWAL(t, fs, WALOptions{SegmentSize: 7 * disk.BlockSize, KeepValidPrefix: isReplicated}, nil)
+		log := requireWAL(t, fs, Options{SegmentSize: 7 * disk.BlockSize, KeepValidPrefix: isReplicated}, nil)
 		for index := range 12 {
 			record := log.appendRecord([]byte{byte(index)})
 			offset := log.findSegment(record.segment).length
@@ -54,7 +55,7 @@ func TestWALReportsZerosUpToItsEnd(t *testing.T) {
 			log.Flush(func(error) { damaged = fs.Clone() }) // The moment of the acknowledgement.
 			log.executor.Drain()
 			zeroFrom(t, damaged, record.segment, offset)
-			if _, err := openTestWAL(damaged, WALOptions{}); !errors.Is(err, ErrCorrupt) {
+			if _, err := openTestWAL(damaged, Options{}); !errors.Is(err, storage.ErrCorrupt) {
 				t.Fatalf("isReplicated=%t index=%d: err=%v, expected ErrCorrupt", isReplicated, index, err)
 			}
 		}
@@ -69,15 +70,15 @@ func TestWALRepairDeletesNoFrame(t *testing.T) {
 		damaged.FlipBit(formatSegmentName(records[frameIndex].segment), getTestFrameOffset(frameIndex), 0)
 		original := damaged.Clone()
 		damaged.HaltAfter(random.IntN(30))
-		_, _ = openTestWAL(damaged, WALOptions{KeepValidPrefix: true})
+		_, _ = openTestWAL(damaged, Options{KeepValidPrefix: true})
 		damaged.Crash(random)
-		requireWAL(t, damaged, WALOptions{KeepValidPrefix: true}, records[:frameIndex])
+		requireWAL(t, damaged, Options{KeepValidPrefix: true}, records[:frameIndex])
 		names, _ := damaged.List()
 		for _, record := range records[frameIndex:] {
 			segmentName := formatSegmentName(record.segment)
-			expected, _ := ReadFile(original, segmentName)
+			expected, _ := storage.ReadFile(original, segmentName)
 			if !slices.ContainsFunc(names, func(name string) bool {
-				content, _ := ReadFile(damaged, name)
+				content, _ := storage.ReadFile(damaged, name)
 				return strings.HasPrefix(name, segmentName) && bytes.Equal(content, expected)
 			}) {
 				t.Fatalf("seed=%d: no file of names=%q has the content of segment=%d", seed, names, record.segment)
@@ -96,8 +97,8 @@ func FuzzReadBounds(f *testing.F) {
 		fs := original.Clone()
 		storagetest.RequireNoError(t, fs.Remove(boundsName))
 		storagetest.WriteFile(t, fs, boundsName, content)
-		if log, err := openTestWAL(fs, WALOptions{KeepValidPrefix: true}); err != nil {
-			storagetest.RequireError(t, err, ErrUnsupportedVersion)
+		if log, err := openTestWAL(fs, Options{KeepValidPrefix: true}); err != nil {
+			storagetest.RequireError(t, err, storage.ErrUnsupportedVersion)
 		} else if !areRecordsEqual(log.replayed, records) {
 			t.Fatalf("replayed %d of %d records", len(log.replayed), len(records))
 		}
@@ -107,14 +108,14 @@ func FuzzReadBounds(f *testing.F) {
 // A copy in two passes that deletes nothing leaves such segments.
 func TestWALIgnoresSegmentsThatItHadReleased(t *testing.T) {
 	fs, records := createSmallLog(t)
-	leftover, err := ReadFile(fs, formatSegmentName(1))
+	leftover, err := storage.ReadFile(fs, formatSegmentName(1))
 	storagetest.RequireNoError(t, err)
-	log := requireWAL(t, fs, WALOptions{}, records)
+	log := requireWAL(t, fs, Options{}, records)
 	expected := append(slices.Clone(records[4:]), log.appendRecord([]byte("record")))
 	log.RemoveSegmentsBefore(3)
 	storagetest.RequireNoError(t, log.flushAndWait())
 	storagetest.WriteFile(t, fs, formatSegmentName(1), leftover)
-	requireWAL(t, fs, WALOptions{}, expected)
+	requireWAL(t, fs, Options{}, expected)
 	if numbers, _ := listSegments(fs); numbers[0] != 3 {
 		t.Errorf("numbers=%v, expected the first to be 3", numbers)
 	}

@@ -1,4 +1,4 @@
-package storage
+package wal
 
 import (
 	"cmp"
@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 const (
 	segmentNameFormat    = "wal-%016x.log"
-	temporarySegmentName = "wal" + TemporarySuffix
+	temporarySegmentName = "wal" + storage.TemporarySuffix
 	initialSegmentSize   = 64 << 10
 	// firstFrameOffset leaves the file header a block that no flush writes.
 	firstFrameOffset = disk.BlockSize
@@ -20,7 +21,7 @@ const (
 )
 
 // zeroBlocks is never modified.
-var zeroBlocks = disk.AllocateBlocks(MaxBulkWriteSize)
+var zeroBlocks = disk.AllocateBlocks(storage.MaxBulkWriteSize)
 
 // segment is one file of the WAL. Its blocks are written before its frames
 // are, so that a flush changes no file metadata.
@@ -54,11 +55,11 @@ func (s *segment) fillRange(fs disk.FS, start, end int64) error {
 	if err != nil {
 		return err
 	}
-	for offset := start; err == nil && offset < end; offset += MaxBulkWriteSize {
-		blocks := zeroBlocks[:min(MaxBulkWriteSize, end-offset)]
+	for offset := start; err == nil && offset < end; offset += storage.MaxBulkWriteSize {
+		blocks := zeroBlocks[:min(storage.MaxBulkWriteSize, end-offset)]
 		if offset == 0 {
 			blocks = disk.AllocateBlocks(len(blocks))
-			copy(blocks, EncodeFileHeader(WALMagic, FormatVersion))
+			copy(blocks, storage.EncodeFileHeader(storage.WALMagic, storage.FormatVersion))
 		}
 		err = disk.WriteAndSync(file, blocks, offset)
 	}
@@ -71,7 +72,7 @@ func (s *segment) fillRange(fs disk.FS, start, end int64) error {
 // openFrom renames a pre-written file to this segment's name and opens it.
 func (s *segment) openFrom(fs disk.FS, oldName string) (err error) {
 	name := formatSegmentName(s.number)
-	if err := RenameDurably(fs, oldName, name); err != nil {
+	if err := storage.RenameDurably(fs, oldName, name); err != nil {
 		return err
 	}
 	s.length = firstFrameOffset
@@ -119,7 +120,7 @@ func (w *WAL) maintainSegments() {
 	case w.getFillTarget() > w.filling.filledSize:
 		w.startFill(next)
 	case isObsolete:
-		w.startMaintenance(oldest, nil, func() error { return RemoveDurably(w.fs, oldestName) })
+		w.startMaintenance(oldest, nil, func() error { return storage.RemoveDurably(w.fs, oldestName) })
 	}
 }
 
@@ -139,7 +140,7 @@ func (w *WAL) getFillTarget() int64 {
 		return size
 	}
 	proportionalSize := int64(float64(size) * float64(last.length) / float64(last.size) * 4 / 3)
-	return min(size, (proportionalSize/MaxBulkWriteSize+1)*MaxBulkWriteSize)
+	return min(size, (proportionalSize/storage.MaxBulkWriteSize+1)*storage.MaxBulkWriteSize)
 }
 
 // getNextSegmentSize follows the bytes written, which keeps an idle node small.

@@ -1,4 +1,6 @@
-package storage
+// Package wal is a node's write-ahead log. It is deterministic given a disk.FS and a disk.Executor. Methods of WAL,
+// and their callbacks, run on the caller's event loop.
+package wal
 
 import (
 	"cmp"
@@ -6,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -18,25 +21,25 @@ const (
 	maxSpareBatchCount = 2
 )
 
-// WALOptions configures OpenWAL.
-type WALOptions struct {
+// Options configures Open.
+type Options struct {
 	// SegmentSize is the size in bytes that segments grow to. 0 means 8 MiB.
 	SegmentSize int
 	// KeepValidPrefix quarantines everything from the first damaged frame onward and
-	// sets WALRecovery.Corruption, for a caller that can recover the rest from
-	// peers. Without it, OpenWAL returns ErrCorrupt and changes no file.
+	// sets Recovery.Corruption, for a caller that can recover the rest from
+	// peers. Without it, Open returns ErrCorrupt and changes no file.
 	KeepValidPrefix bool
 	// MustExist makes a directory without segments count as damaged.
 	MustExist bool
 	// BeforeDroppingDamage, if it is set, runs before KeepValidPrefix changes any
-	// file. Its error fails OpenWAL.
+	// file. Its error fails Open.
 	BeforeDroppingDamage func() error
 }
 
 // WAL is a segmented write-ahead log with group commit. The records of one
 // write are atomic. After any I/O error, every Flush fails.
 //
-// A flush writes its frame and then the file boundsName, which lets OpenWAL tell
+// A flush writes its frame and then the file boundsName, which lets Open tell
 // damage to a completed flush from a torn write. The two writes must not overlap:
 // a torn frame would then count as damage.
 type WAL struct {
@@ -78,13 +81,13 @@ type batch struct {
 
 func (b *batch) hasFrame() bool { return len(b.payload) > 0 }
 
-// OpenWAL calls replay for every record in order, with a slice that is valid
+// Open calls replay for every record in order, with a slice that is valid
 // only during the call, and starts a new segment. It blocks. The replayed
 // records are durable once it returns, and must be discarded if it fails.
-func OpenWAL(fs disk.FS, executor disk.Executor, options WALOptions, replay func(segment uint64, record []byte) error) (*WAL, WALRecovery, error) {
+func Open(fs disk.FS, executor disk.Executor, options Options, replay func(segment uint64, record []byte) error) (*WAL, Recovery, error) {
 	numbers, err := listSegments(fs)
 	if err != nil {
-		return nil, WALRecovery{}, err
+		return nil, Recovery{}, err
 	}
 	scanner := walScanner{replay: replay}
 	w := &WAL{
@@ -97,26 +100,26 @@ func OpenWAL(fs disk.FS, executor disk.Executor, options WALOptions, replay func
 		w.appendSegment = numbers[len(numbers)-1] + 1
 	}
 	if err := scanner.scanLog(fs, numbers); err != nil {
-		return nil, WALRecovery{}, err
+		return nil, Recovery{}, err
 	}
 	if options.MustExist && len(numbers) == 0 {
-		scanner.recovery.Corruption = fmt.Errorf("%w: every write-ahead log segment is missing", ErrCorrupt)
+		scanner.recovery.Corruption = fmt.Errorf("%w: every write-ahead log segment is missing", storage.ErrCorrupt)
 	}
 	if scanner.recovery.Corruption != nil && !options.KeepValidPrefix {
-		return nil, WALRecovery{}, scanner.recovery.Corruption
+		return nil, Recovery{}, scanner.recovery.Corruption
 	}
 	if scanner.recovery.Corruption != nil && options.BeforeDroppingDamage != nil {
 		if err := options.BeforeDroppingDamage(); err != nil {
-			return nil, WALRecovery{}, err
+			return nil, Recovery{}, err
 		}
 	}
 	// Creating the new segment before removing any keeps numbers from being reused.
 	current := &segment{number: w.appendSegment, size: min(w.segmentSize, initialSegmentSize)}
 	if err := current.fillRange(fs, 0, current.size); err != nil {
-		return nil, WALRecovery{}, err
+		return nil, Recovery{}, err
 	}
 	if err := scanner.truncateLog(fs, numbers); err != nil {
-		return nil, WALRecovery{}, errors.Join(err, current.closeFile())
+		return nil, Recovery{}, errors.Join(err, current.closeFile())
 	}
 	for _, replayed := range scanner.segments {
 		w.durableSegment = replayed.number
@@ -131,7 +134,7 @@ func OpenWAL(fs disk.FS, executor disk.Executor, options WALOptions, replay func
 // Append copies record into the log's buffer.
 func (w *WAL) Append(record []byte) {
 	open := w.getOpenBatch()
-	open.payload = appendWALRecord(open.payload, record)
+	open.payload = appendRecord(open.payload, record)
 	w.hasAppended = true
 }
 
@@ -145,7 +148,7 @@ func (w *WAL) Flush(done func(error)) {
 }
 
 // GetSegment returns the segment that the next appended record goes to. The
-// number increases when a segment is full, on Rotate and on OpenWAL. Once a
+// number increases when a segment is full, on Rotate and on Open. Once a
 // record in segment n is durable, the number never falls below n again.
 func (w *WAL) GetSegment() uint64 { return w.appendSegment }
 
@@ -172,7 +175,7 @@ func (w *WAL) Rotate() {
 }
 
 // RemoveSegmentsBefore releases the segments below number in the background,
-// oldest first, so a later OpenWAL may still replay some of them. The segment
+// oldest first, so a later Open may still replay some of them. The segment
 // of the last durable record is kept until a later segment has one.
 func (w *WAL) RemoveSegmentsBefore(number uint64) {
 	w.removalLimit = max(w.removalLimit, number)
@@ -201,7 +204,7 @@ func (w *WAL) GetSyncCount() uint64 { return w.syncCount }
 
 // Close closes the files without flushing. Outstanding flushes fail.
 func (w *WAL) Close() (err error) {
-	w.recordError(ErrClosed)
+	w.recordError(storage.ErrClosed)
 	for _, open := range w.segments {
 		err = errors.Join(err, open.closeFile())
 	}

@@ -1,6 +1,10 @@
-package storage
+package wal
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/escrowd/escrowd/internal/storage"
+)
 
 const frameHeaderSize = 32
 
@@ -14,19 +18,19 @@ type frameHeader struct {
 
 // encodeFrame writes a frame to the start of buffer, which must be large enough.
 func encodeFrame(buffer []byte, segment, sequence uint64, payload []byte) {
-	header := ByteOrder.AppendUint64(buffer[:0], segment)
-	header = ByteOrder.AppendUint64(header, sequence)
-	header = ByteOrder.AppendUint64(header, uint64(len(payload)))
-	header = ByteOrder.AppendUint32(header, ComputeChecksum(payload))
-	copy(buffer[len(AppendChecksum(header)):], payload)
+	header := storage.ByteOrder.AppendUint64(buffer[:0], segment)
+	header = storage.ByteOrder.AppendUint64(header, sequence)
+	header = storage.ByteOrder.AppendUint64(header, uint64(len(payload)))
+	header = storage.ByteOrder.AppendUint32(header, storage.ComputeChecksum(payload))
+	copy(buffer[len(storage.AppendChecksum(header)):], payload)
 }
 
 // decodeFrameHeader reports whether data starts with a frame header of segment.
 func decodeFrameHeader(data []byte, segment uint64) (frameHeader, bool) {
-	if len(data) < frameHeaderSize || ByteOrder.Uint64(data) != segment || !HasValidChecksum(data[:frameHeaderSize]) {
+	if len(data) < frameHeaderSize || storage.ByteOrder.Uint64(data) != segment || !storage.HasValidChecksum(data[:frameHeaderSize]) {
 		return frameHeader{}, false
 	}
-	return frameHeader{segment, ByteOrder.Uint64(data[8:]), ByteOrder.Uint64(data[16:]), ByteOrder.Uint32(data[24:])}, true
+	return frameHeader{segment, storage.ByteOrder.Uint64(data[8:]), storage.ByteOrder.Uint64(data[16:]), storage.ByteOrder.Uint32(data[24:])}, true
 }
 
 // getPayload reports whether data, which starts with h, holds the intact payload.
@@ -36,15 +40,15 @@ func (h frameHeader) getPayload(data []byte) ([]byte, bool) {
 		return nil, false
 	}
 	payload := data[:h.payloadSize]
-	return payload, ComputeChecksum(payload) == h.payloadChecksum
+	return payload, storage.ComputeChecksum(payload) == h.payloadChecksum
 }
 
-func appendWALRecord(payload, record []byte) []byte {
+func appendRecord(payload, record []byte) []byte {
 	return append(binary.AppendUvarint(payload, uint64(len(record))), record...)
 }
 
-// cutWALRecord splits the first record from a frame's payload.
-func cutWALRecord(payload []byte) (record, rest []byte, isValid bool) {
+// cutRecord splits the first record from a frame's payload.
+func cutRecord(payload []byte) (record, rest []byte, isValid bool) {
 	size, start := binary.Uvarint(payload)
 	if start <= 0 || size > uint64(len(payload)-start) {
 		return nil, nil, false

@@ -1,9 +1,10 @@
-package storage
+package wal
 
 import (
 	"errors"
 	"slices"
 
+	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -12,7 +13,7 @@ const (
 	boundsName       = "wal.bounds"
 	boundsMagic      = "ESWB"
 	boundsBlockCount = 2
-	boundsSize       = FileHeaderSize + 16 + ChecksumSize
+	boundsSize       = storage.FileHeaderSize + 16 + storage.ChecksumSize
 )
 
 // walBounds is what a log must contain. The segments alone cannot show that: without its first ones a log looks
@@ -36,13 +37,13 @@ func (b *boundsFile) closeFile() error { return closeOnce(&b.file) }
 
 func (bounds walBounds) encodeBlock() []byte {
 	block := disk.AllocateBlocks(disk.BlockSize)
-	copy(block, AppendChecksum(ByteOrder.AppendUint64(ByteOrder.AppendUint64(
-		EncodeFileHeader(boundsMagic, FormatVersion), bounds.firstSegment), bounds.lastSequence)))
+	copy(block, storage.AppendChecksum(storage.ByteOrder.AppendUint64(storage.ByteOrder.AppendUint64(
+		storage.EncodeFileHeader(boundsMagic, storage.FormatVersion), bounds.firstSegment), bounds.lastSequence)))
 	return block
 }
 
-func (bounds walBounds) ReplaceFile(fs disk.FS) error {
-	return ReplaceFile(fs, boundsName, boundsName+TemporarySuffix, func(file disk.File) error {
+func (bounds walBounds) replaceFile(fs disk.FS) error {
+	return storage.ReplaceFile(fs, boundsName, boundsName+storage.TemporarySuffix, func(file disk.File) error {
 		return disk.WriteAndSync(file, slices.Repeat(bounds.encodeBlock(), boundsBlockCount), 0)
 	})
 }
@@ -53,24 +54,24 @@ func readBounds(fs disk.FS) (loaded walBounds, err error) {
 	if !slices.Contains(names, boundsName) {
 		return walBounds{}, err
 	}
-	data, err := ReadFile(fs, boundsName)
+	data, err := storage.ReadFile(fs, boundsName)
 	if err != nil {
 		return walBounds{}, err
 	}
 	for index := 0; index < boundsBlockCount && index*disk.BlockSize+boundsSize <= len(data); index++ {
 		stored := data[index*disk.BlockSize:][:boundsSize]
-		if _, err := DecodeFileHeader(boundsName, boundsMagic, stored); errors.Is(err, ErrUnsupportedVersion) {
+		if _, err := storage.DecodeFileHeader(boundsName, boundsMagic, stored); errors.Is(err, storage.ErrUnsupportedVersion) {
 			return walBounds{}, err
-		} else if err != nil || !HasValidChecksum(stored) {
+		} else if err != nil || !storage.HasValidChecksum(stored) {
 			continue
 		}
-		bounds := walBounds{ByteOrder.Uint64(stored[FileHeaderSize:]), ByteOrder.Uint64(stored[FileHeaderSize+8:])}
+		bounds := walBounds{storage.ByteOrder.Uint64(stored[storage.FileHeaderSize:]), storage.ByteOrder.Uint64(stored[storage.FileHeaderSize+8:])}
 		if bounds.firstSegment >= loaded.firstSegment && bounds.lastSequence >= loaded.lastSequence {
 			loaded = bounds
 		}
 	}
 	if loaded == (walBounds{}) {
-		return loaded, NewCorruptionError(boundsName, "no intact block")
+		return loaded, storage.NewCorruptionError(boundsName, "no intact block")
 	}
 	return loaded, nil
 }
@@ -80,9 +81,9 @@ func (bounds walBounds) checkLog(firstSegment, lastSequence uint64) error {
 	switch {
 	case bounds == walBounds{}:
 	case firstSegment > bounds.firstSegment:
-		return NewCorruptionError(formatSegmentName(bounds.firstSegment), "the segment is missing")
+		return storage.NewCorruptionError(formatSegmentName(bounds.firstSegment), "the segment is missing")
 	case lastSequence < bounds.lastSequence:
-		return NewCorruptionError(boundsName, "the write-ahead log ends at sequence=%d, but sequence=%d was durable", lastSequence, bounds.lastSequence)
+		return storage.NewCorruptionError(boundsName, "the write-ahead log ends at sequence=%d, but sequence=%d was durable", lastSequence, bounds.lastSequence)
 	}
 	return nil
 }
@@ -105,7 +106,7 @@ func (w *WAL) startBoundsWrite() {
 	}
 	var file disk.File
 	w.executor.Submit(func() (err error) {
-		if err = next.ReplaceFile(w.fs); err == nil {
+		if err = next.replaceFile(w.fs); err == nil {
 			file, err = w.fs.OpenDirectFile(boundsName)
 		}
 		return err
