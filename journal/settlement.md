@@ -15,7 +15,7 @@ All four are one case: a shard may have lost commits. [The specification](../spe
 | The command drives each step and keeps no state | A coordinator shard | That could be the lost one. Each shard's phase says how to continue |
 | A fence starts a new term | Remove the peer from each volatile structure | A new term already does so, with the takeover wait |
 | A shard is frozen and settled as a whole | Pool by pool | A cart spans pools, and an absent id has none. One deficit now delays all pools |
-| Overdue holds expire at the import | Give each its TTL again | The shop has no record of expiries, so every resold hold would be a deficit |
+| An overdue hold gets its TTL again if its confirm or extension is unanswered, and otherwise expires | Restart all, or none | See [overdue holds](#overdue-holds) |
 | An added number in new ids | Wait for the settlement | No earlier incarnation can have decided such an id |
 
 A vouch no longer counts an empty disk, since a recovery now covers that case without a risk. It remains for disks that have lost nothing.
@@ -42,8 +42,29 @@ One run each, with 40 dev nodes in five sites on eight shared cores, 80 ms round
 
 An open or close has no place in the file, because its stamp is unknown to the shop. An imported call's event gets a new id, so a consumer that had read the lost one sees both.
 
-The home's claim of a raise without a response is imported only to cover a deficit. A cancel of that id can then succeed although the origin has applied the raise.
-The history check reports that in about 1 of 400 `loss` seeds. A fix must ask the origin for its decision during the import.
+## Raises whose claim is lost
+
+At first, the home's claim of a raise without a response was imported only to cover a deficit. A cancel of that id could then succeed although the origin had minted, which the
+history check reported as a one-unit oversell in about 1 of 400 `loss` seeds. Reading the code showed three more cases of the kind:
+
+- The file lacks the raise, as under `--assume-sold`.
+- The raise had claim number 1, after a rejection, and only its home was lost. It was imported with number 0, so a retry **minted twice**, even if it had been acknowledged.
+- The mint step was delayed until after the import.
+
+Asking the origin about each raise of the file would have missed the first and the last. So each origin lists its mints by a scan of its record log, and refuses the claims of retired homes.
+A chain through the raises of each pool would avoid the scan, but needs a format change. Origins none of whose limits has changed are not scanned.
+
+## Overdue holds
+
+At first every overdue hold expired at the import. An outage outlasts a checkout's TTL, so every buyer who was paying lost the seats.
+
+| Rule | Effect |
+| --- | --- |
+| Restart every hold, and expire some to cover deficits | Abandoned holds, which are most, stay off sale for another TTL. Holds that the shop has seen expire return |
+| Apply the unanswered confirm | The shop may have refunded that buyer, and the units would stay sold |
+| Restart those with an unanswered confirm or extension (chosen) | These are the only holds that the outage has harmed. A shop that has given up does nothing, and they expire |
+
+A restart cannot oversell: its units come out of the surplus, and a deficit expires such holds, the earliest first.
 
 ## Review
 
@@ -60,7 +81,7 @@ during and just after a settlement. Each command was killed 20 to 50 times in a 
 | The replay of an imported extension or cart confirm ignored an earlier release | The recorded response is kept |
 | Each repeat of `recover --force` added a recovery | A pending one is continued |
 
-A file that lacks whole orders cannot be detected. A hold that becomes overdue during the outage expires even if the file shows an attempt to confirm it.
+A file that lacks whole orders cannot be detected.
 
 ## Open: former machines can displace their successors
 

@@ -119,6 +119,8 @@ type Query struct {
 	// DeletionKey is scoped to the pool and to Force. All deletions without a key share "".
 	DeletionKey string
 	Recovery    *RecoveryRequest
+	// ClaimRecoveryNumber accompanies Claim.
+	ClaimRecoveryNumber uint32
 }
 
 // Code is the result of a Request.
@@ -173,6 +175,8 @@ type Response struct {
 	Report   *Report
 	// GrantState is the current state, beside a replayed grant, confirm or extension.
 	GrantState State
+	// ClaimRecoveryNumber names the incarnation of the home that has saved Claim.
+	ClaimRecoveryNumber uint32
 }
 
 // Routing holds hints on where new ids should go in the deciding site. See package affinity.

@@ -53,17 +53,18 @@ func (ledger *Ledger) NewScratch() (*Ledger, error) {
 // importer applies the calls on one id.
 type importer struct {
 	*Ledger
-	placement Placement
-	id        string
-	record    Record
-	found     bool
-	result    protocol.ImportResult
+	placement  Placement
+	id         string
+	holdAction protocol.HoldAction
+	record     Record
+	found      bool
+	result     protocol.ImportResult
 }
 
 // ApplyImport saves the calls that the records lack. It changes neither free units nor counts. After a conflict some
 // calls may be saved, so the caller must first try it on a scratch Ledger.
 func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import) (_ protocol.ImportResult, err error) {
-	current := importer{Ledger: ledger, placement: placement, id: imported.ID}
+	current := importer{Ledger: ledger, placement: placement, id: imported.ID, holdAction: imported.HoldAction}
 	if imported.ID != "" {
 		current.record, current.found, err = ledger.GetRecord(imported.ID)
 	}
@@ -86,7 +87,7 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 		}
 	}
 	if err == nil && current.record.State == protocol.StateHeld {
-		current.resolveHold(imported.HoldAction)
+		current.resolveHold()
 	}
 	return current.result, err
 }
@@ -151,7 +152,7 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 		return current.importDecision(call)
 	case current.record.IsAdjustment:
 		return false, errOtherOutcome
-	case call.IsUncertain() && current.record.State == protocol.StateHeld && current.record.GetExpiryMillis() < current.wallMillis:
+	case call.IsUncertain() && current.isHoldOverdue() && current.holdAction != protocol.HoldRestartTTL:
 		return false, nil // The hold may have expired first.
 	case operation == protocol.OperationCancel:
 		return current.importCancel(call), nil
@@ -190,6 +191,16 @@ func getImportedClaim(request *protocol.Request) uint32 {
 	return cmp.Or(request.Query, &protocol.Query{}).Claim
 }
 
+// importClaimNumber ends the claims below claim. Their rejection was the condition for making it.
+func (current *importer) importClaimNumber(claim uint32) (err error) {
+	current.result.Claim, err = current.GetClaim(current.id)
+	if err == nil && claim > current.result.Claim && (!current.found || current.record.IsAdjustment && current.record.Quantity > 0) {
+		current.Unclaim(current.id, claim-1)
+		current.result.Claim, current.found = claim, false
+	}
+	return err
+}
+
 func (current *importer) importIncrease(request *protocol.Request) (isAdded bool, err error) {
 	current.result.Claim = getImportedClaim(request)
 	for claim := range current.result.Claim + maxLostClaims {
@@ -213,7 +224,7 @@ func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bo
 		outcome = protocol.OutcomeSoldOut
 	}
 	if request.Operation == protocol.OperationAdjust {
-		current.result.Claim, err = current.GetClaim(current.id)
+		err = current.importClaimNumber(getImportedClaim(request))
 	}
 	if current.found && (!record.MatchesRequest(request) || record.Outcome != outcome) {
 		return false, errOtherOutcome
@@ -228,9 +239,6 @@ func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bo
 		}
 		current.PutRecord(current.id, record)
 	case record.IsAdjustment && record.Quantity > 0:
-		if claim := getImportedClaim(request); claim > current.result.Claim {
-			current.Unclaim(current.id, claim-1)
-		}
 		current.PutRecord(current.id, record)
 	case record.IsAdjustment:
 		current.changeRecord(func() { current.GetPool(record.Pool).decreaseLimit(current.placement, -record.Quantity) })
@@ -360,11 +368,19 @@ func (current *importer) importCancel(call *protocol.ImportedCall) (isAdded bool
 	return true
 }
 
-// resolveHold uses the wall clock, because the shard time of the hold's deadline ended with its incarnation.
-func (current *importer) resolveHold(action protocol.HoldAction) {
-	record := &current.record
-	current.result.HeldUntilMillis = record.GetExpiryMillis()
-	switch remainingMillis := record.GetExpiryMillis() - current.wallMillis; {
+// isHoldOverdue uses the wall clock, because the shard time of the hold's deadline ended with its incarnation.
+func (current *importer) isHoldOverdue() bool {
+	return current.record.State == protocol.StateHeld && current.record.GetExpiryMillis() < current.wallMillis
+}
+
+func (current *importer) resolveHold() {
+	record, action := &current.record, current.holdAction
+	current.result.HeldUntilMillis, current.result.IsOverdue = record.GetExpiryMillis(), current.isHoldOverdue()
+	remainingMillis := record.GetExpiryMillis() - current.wallMillis
+	if action == protocol.HoldRestartTTL {
+		remainingMillis = max(remainingMillis, record.TTLMillis)
+	}
+	switch {
 	case action == protocol.HoldConfirm:
 		current.changeRecord(func() { current.Confirm(current.id, record) })
 	case action == protocol.HoldExpire || remainingMillis < 0:
