@@ -83,8 +83,17 @@ during and just after a settlement. Each command was killed 20 to 50 times in a 
 
 A file that lacks whole orders cannot be detected.
 
-## Open: former machines can displace their successors
+## Former machines displaced their successors
 
-In one loaded run of `TestTwoDeadMachines`, two recovered shards had no leader for two minutes after both former machines had returned. The status showed a former machine's
-report under its successor's name. By reading, both use one node id, and a peer keeps the connection of whichever dialled last. Nothing was sold or lost.
-The handshake could refuse a node whose own address differs from the configured one. That is not built. The test now stops the former machines before it requires health, which is a weaker check.
+In one loaded run of `TestTwoDeadMachines`, two recovered shards had no leader for two minutes after both former machines had returned. Both processes use one node id, and a peer
+kept the connection of whichever dialled last. Nothing was sold or lost.
+
+| Option | Fault |
+| --- | --- |
+| Refuse a node whose own address differs from the configured one | It misses a former machine with the new file, and a DNS name that has moved. It refuses a healthy node while a new address is being copied |
+| Keep the first connection while it works | The former machine can be first |
+| Dial the configured address before accepting | Each restart waits for a second handshake, and a one-way link stops working |
+| Accept, then dial the configured address and compare random process ids (chosen) | One more handshake per peer and process. A former process can have the connection until that ends |
+
+A plain refusal would have been unsafe: a cut-off site learns of its retirement from its first contact, and `settle` is refused while a node hears from it. So a former process
+still exchanges the list of recoveries, and nothing else.

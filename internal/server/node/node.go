@@ -112,6 +112,7 @@ func Open(config Config) (*Node, error) {
 		Cluster: config.Cluster, Node: config.Node, Listener: listener,
 		Credentials: config.Credentials, Emulator: config.Emulator, Logger: config.Logger,
 		Receive: node.receivePacket, ReportDisconnect: node.reportDisconnect, GetClusterVersion: node.getClusterVersion,
+		AnswerFormerProcess: node.answerFormerProcess,
 	})
 	return node, nil
 }
