@@ -243,10 +243,13 @@ func TestCopyAndBackupFreeDeletedPools(t *testing.T) {
 func (scenario *scenario) updateBackup(fs disk.FS) *disaster.Backup {
 	scenario.t.Helper()
 	backup, err := disaster.CreateBackup(fs, scenario.cluster.ID)
-	if err == nil {
-		_, err = scenario.newCoordinator().UpdateBackup(backup)
-	}
 	scenario.require(err == nil, "backup: %v", err)
+	for _, shard := range scenario.cluster.ListShards() {
+		shardBackup := scenario.newCoordinator().NewShardBackup(backup, shard)
+		_, err = shardBackup.RunPass()
+		err = errors.Join(err, shardBackup.Close())
+		scenario.require(err == nil, "backup of shard %s: %v", formatID(shard), err)
+	}
 	return backup
 }
 
@@ -358,7 +361,7 @@ func TestCopyOfRolledBackSiteIsKept(t *testing.T) {
 	scenario.RunFor(10 * time.Second)
 	copies := scenario.listFirstShardCopies()
 	scenario.require(len(copies) == 2 && copies[holder] == expected, "copies=%+v, expected %+v and a new one", copies, expected)
-	_, err := scenario.newCoordinator().UpdateBackup(backup)
+	_, err := scenario.newCoordinator().NewShardBackup(backup, 0).RunPass()
 	scenario.require(err != nil && strings.Contains(err.Error(), "has commits that the shard lacks"), "the backup has error=%v", err)
 	scenario.expectConsentError("have diverged", disaster.RecoverOptions{Shards: []topology.ShardID{0}, IsForced: true})
 }
