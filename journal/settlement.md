@@ -64,7 +64,12 @@ At first every overdue hold expired at the import. An outage outlasts a checkout
 | Apply the unanswered confirm | The shop may have refunded that buyer, and the units would stay sold |
 | Restart those with an unanswered confirm or extension (chosen) | These are the only holds that the outage has harmed. A shop that has given up does nothing, and they expire |
 
-A restart cannot oversell: its units come out of the surplus, and a deficit expires such holds, the earliest first.
+A restart that only avoids a deficit is not enough. The hold may have expired and been resold, and would return on units that were freed later. No counter would be wrong, but the shop's
+history would show both orders at once. The file has no times, so the rule assumes that all lost grants preceded all lost releases. In a sudden loss, the abandoned holds of the
+first seconds cover those grants, and all later holds can restart.
+
+Five of about 300 `loss` seeds failed on the first version, which was wrongly blamed on that. They had applied an unanswered release to the overdue hold, whose replay then
+reported units that had been resold. Such a release is now left to its repeat.
 
 ## Review
 

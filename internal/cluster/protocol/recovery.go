@@ -220,4 +220,6 @@ type ImportResult struct {
 	Claim uint32
 	// IsOverdue says that HeldUntilMillis has passed on the shard's wall clock.
 	IsOverdue bool
+	// ReturnedItems is parallel to Items. Quantity sums the increases of RetiredUnits, and Remaining is what the calls have left of a hold.
+	ReturnedItems []Item
 }

@@ -190,8 +190,8 @@ func (z *Import) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Conflict)
 	o = msgp.AppendInt(o, z.CallIndex)
 	o = msgp.AppendInt(o, z.AddedCount)
@@ -206,6 +206,14 @@ func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.HeldUntilMillis)
 	o = msgp.AppendUint32(o, z.Claim)
 	o = msgp.AppendBool(o, z.IsOverdue)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReturnedItems)))
+	for za0002 := range z.ReturnedItems {
+		o, err = z.ReturnedItems[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ReturnedItems", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -291,6 +299,31 @@ func (z *ImportResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReturnedItems")
+			return
+		}
+		if zb0003 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ReturnedItems) >= int(zb0003) {
+			z.ReturnedItems = (z.ReturnedItems)[:zb0003]
+		} else {
+			z.ReturnedItems = make([]Item, zb0003)
+		}
+		for za0002 := range z.ReturnedItems {
+			bts, err = z.ReturnedItems[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReturnedItems", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -309,7 +342,10 @@ func (z *ImportResult) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize
+	s += msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.ReturnedItems {
+		s += z.ReturnedItems[za0002].Msgsize()
+	}
 	return
 }
 

@@ -53,18 +53,17 @@ func (ledger *Ledger) NewScratch() (*Ledger, error) {
 // importer applies the calls on one id.
 type importer struct {
 	*Ledger
-	placement  Placement
-	id         string
-	holdAction protocol.HoldAction
-	record     Record
-	found      bool
-	result     protocol.ImportResult
+	placement Placement
+	id        string
+	record    Record
+	found     bool
+	result    protocol.ImportResult
 }
 
 // ApplyImport saves the calls that the records lack. It changes neither free units nor counts. After a conflict some
 // calls may be saved, so the caller must first try it on a scratch Ledger.
 func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import) (_ protocol.ImportResult, err error) {
-	current := importer{Ledger: ledger, placement: placement, id: imported.ID, holdAction: imported.HoldAction}
+	current := importer{Ledger: ledger, placement: placement, id: imported.ID}
 	if imported.ID != "" {
 		current.record, current.found, err = ledger.GetRecord(imported.ID)
 	}
@@ -87,7 +86,7 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 		}
 	}
 	if err == nil && current.record.State == protocol.StateHeld {
-		current.resolveHold()
+		current.resolveHold(imported.HoldAction)
 	}
 	return current.result, err
 }
@@ -129,10 +128,12 @@ func (current *importer) changePools(items []Item, change func()) {
 	index := slices.IndexFunc(*results, func(item protocol.Item) bool { return item.Pool == pool.Name })
 	if index < 0 {
 		index, *results = len(*results), append(*results, protocol.Item{Pool: pool.Name})
+		current.result.ReturnedItems = append(current.result.ReturnedItems, protocol.Item{Pool: pool.Name})
 	}
 	item, _ := current.record.FindItem(pool.Name)
 	(*results)[index].Quantity += pool.row.RetiredUnits - previousUnits
 	(*results)[index].Remaining = item.Remaining
+	current.result.ReturnedItems[index].Quantity += max(0, pool.row.RetiredUnits-previousUnits)
 }
 
 func (current *importer) changeRecord(change func()) {
@@ -152,7 +153,7 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 		return current.importDecision(call)
 	case current.record.IsAdjustment:
 		return false, errOtherOutcome
-	case call.IsUncertain() && current.isHoldOverdue() && current.holdAction != protocol.HoldRestartTTL:
+	case call.IsUncertain() && current.isHoldOverdue():
 		return false, nil // The hold may have expired first.
 	case operation == protocol.OperationCancel:
 		return current.importCancel(call), nil
@@ -373,9 +374,10 @@ func (current *importer) isHoldOverdue() bool {
 	return current.record.State == protocol.StateHeld && current.record.GetExpiryMillis() < current.wallMillis
 }
 
-func (current *importer) resolveHold() {
-	record, action := &current.record, current.holdAction
+func (current *importer) resolveHold(action protocol.HoldAction) {
+	record := &current.record
 	current.result.HeldUntilMillis, current.result.IsOverdue = record.GetExpiryMillis(), current.isHoldOverdue()
+	heldItems := slices.Collect(record.RangeItems)
 	remainingMillis := record.GetExpiryMillis() - current.wallMillis
 	if action == protocol.HoldRestartTTL {
 		remainingMillis = max(remainingMillis, record.TTLMillis)
@@ -392,5 +394,10 @@ func (current *importer) resolveHold() {
 			current.AddHold(current.id, record)
 			current.PutRecord(current.id, record)
 		})
+	}
+	for _, held := range heldItems {
+		if index := slices.IndexFunc(current.result.Items, func(item protocol.Item) bool { return item.Pool == held.Pool }); index >= 0 {
+			current.result.ReturnedItems[index].Remaining = held.Remaining
+		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 // planHolds adds an import without calls for each other inherited hold.
@@ -42,34 +41,44 @@ func (s *settlement) selectHoldActions(imports []*plannedImport) {
 	}
 }
 
-// expireHoldsDueBeforeLoss restarts no hold whose expiry its retired incarnation is known to have outlived.
-func (s *settlement) expireHoldsDueBeforeLoss(imports []*plannedImport) {
-	servedUntilMillis := map[topology.ShardID]int64{}
-	for index, shard := range s.frozenShards {
-		servedUntilMillis[shard] = s.result.Shards[index].KnownUntil.UnixMilli()
-	}
+// limitRestarts keeps an overdue hold only if the lost grants cannot have needed its units. The file has no times, so
+// those grants must be covered without any release or raise, and without the holds that were due later.
+func (s *settlement) limitRestarts(imports []*plannedImport) {
+	laterUnits := map[string]int64{}
 	for _, planned := range imports {
-		if len(planned.Calls) > 0 && planned.Calls[0].Request.Operation == protocol.OperationGrant {
-			servedUntilMillis[planned.shard] = max(servedUntilMillis[planned.shard], planned.Calls[0].GetExpiryMillis()-planned.Calls[0].Request.TTLMillis)
+		for _, item := range planned.result.ReturnedItems {
+			if planned.ID != "" { // A creation precedes every grant.
+				laterUnits[item.Pool] += item.Quantity
+			}
 		}
 	}
-	for _, planned := range imports {
-		if planned.isOverdueRestart() && planned.result.HeldUntilMillis < servedUntilMillis[planned.shard] {
-			s.expireHold(planned)
+	for _, hold := range selectHolds(imports, func(hold *plannedImport) bool { return hold.result.IsOverdue }) {
+		if hold.HoldAction == protocol.HoldExpireIfDue {
+			for _, item := range hold.result.ReturnedItems {
+				laterUnits[item.Pool] -= item.Remaining
+			}
+		} else if hold.HoldAction == protocol.HoldRestartTTL && slices.ContainsFunc(hold.result.Items, func(item protocol.Item) bool {
+			return item.Remaining > 0 && s.getPool(item.Pool).getSurplus() < laterUnits[item.Pool]
+		}) {
+			s.expireHold(hold)
 		}
 	}
 }
 
-// expireResoldHolds covers deficits with the holds that may have expired in the lost commits, the earliest first.
-func (s *settlement) expireResoldHolds(imports []*plannedImport) {
-	holds := slices.DeleteFunc(slices.Clone(imports), func(planned *plannedImport) bool {
-		return planned.result.HeldUntilMillis == 0 || planned.HoldAction == protocol.HoldExpire ||
-			!s.options.AssumesSold && !planned.hasUnknownExpiry() && !planned.isOverdueRestart()
-	})
+// selectHolds returns the matching holds that their calls have left open, in the order of their expiry.
+func selectHolds(imports []*plannedImport, matches func(*plannedImport) bool) []*plannedImport {
+	holds := slices.DeleteFunc(slices.Clone(imports), func(planned *plannedImport) bool { return planned.result.HeldUntilMillis == 0 || !matches(planned) })
 	slices.SortStableFunc(holds, func(left, right *plannedImport) int {
 		return cmp.Compare(left.result.HeldUntilMillis, right.result.HeldUntilMillis)
 	})
-	for _, hold := range holds {
+	return holds
+}
+
+// expireResoldHolds covers deficits with the holds that may have expired in the lost commits, the earliest first.
+func (s *settlement) expireResoldHolds(imports []*plannedImport) {
+	for _, hold := range selectHolds(imports, func(hold *plannedImport) bool {
+		return hold.HoldAction != protocol.HoldExpire && (s.options.AssumesSold || hold.hasUnknownExpiry())
+	}) {
 		if slices.ContainsFunc(hold.result.Items, func(item protocol.Item) bool { return item.Remaining > 0 && s.getPool(item.Pool).getSurplus() < 0 }) {
 			s.expireHold(hold)
 		}
@@ -81,10 +90,6 @@ func (s *settlement) expireHold(hold *plannedImport) {
 	for _, item := range hold.result.Items {
 		s.getPool(item.Pool).importedUnits += item.Remaining
 	}
-}
-
-func (planned *plannedImport) isOverdueRestart() bool {
-	return planned.HoldAction == protocol.HoldRestartTTL && planned.result.IsOverdue
 }
 
 // hasUnknownExpiry reports whether a hold may have expired although its record does not show that.

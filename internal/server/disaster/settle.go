@@ -75,7 +75,7 @@ func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 		return s.result, err
 	}
 	for _, runStep := range []func() error{
-		func() error { return s.sendImports(imports, false) },
+		func() error { return s.commitImports(imports) },
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepSeal, nil)) },
 		s.pollShards, s.checkDeficits, s.settlePools,
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepActivate, nil)) },
@@ -85,6 +85,22 @@ func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 		}
 	}
 	return s.result, nil
+}
+
+// commitImports saves the plan's expiries before the releases and raises, after which a repeat would not plan them.
+func (s *settlement) commitImports(imports []*plannedImport) error {
+	var first, second []*plannedImport
+	for _, planned := range imports {
+		if planned.ID == "" || planned.HoldAction == protocol.HoldExpire {
+			first = append(first, planned)
+		} else {
+			second = append(second, planned)
+		}
+	}
+	if err := s.sendImports(first, false); err != nil {
+		return err
+	}
+	return s.sendImports(second, false)
 }
 
 func (s *settlement) findFrozenShards() error {
@@ -146,7 +162,7 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 			s.getPool(item.Pool).importedUnits += item.Quantity
 		}
 	}
-	s.expireHoldsDueBeforeLoss(imports)
+	s.limitRestarts(imports)
 	imports = append(imports, s.selectSpentRaises(optional)...)
 	s.expireResoldHolds(imports)
 	return append(imports, s.planSurpluses()...), s.checkDeficits()

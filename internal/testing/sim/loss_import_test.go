@@ -147,12 +147,13 @@ func TestOverdueHoldWithAnUnansweredConfirmGetsItsTTLAgain(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		// laterUnits are granted after the hold has expired, and before the loss.
 		laterUnits int64
-		laterTTL   time.Duration
+		isRefunded bool
 		expected   protocol.Code
 	}{
-		"due after the loss":  {0, 0, protocol.CodeOK},
-		"resold":              {30, 0, protocol.CodeExpired},
-		"due before the loss": {1, ttl, protocol.CodeExpired},
+		"due after the loss":    {0, false, protocol.CodeOK},
+		"other units were sold": {24, false, protocol.CodeOK},
+		"resold":                {30, false, protocol.CodeExpired},
+		"resold and refunded":   {30, true, protocol.CodeExpired},
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario, lostSite, _ := newCutOffSite(t, 3, false)
@@ -162,7 +163,11 @@ func TestOverdueHoldWithAnUnansweredConfirmGetsItsTTLAgain(t *testing.T) {
 			scenario.expectCode(protocol.CodeOK, lostSite, abandoned)
 			if testCase.laterUnits > 0 {
 				scenario.RunFor(ttl + 3*time.Second)
-				scenario.expectCode(protocol.CodeOK, lostSite, makeHold(scenario.MakeShardID(home), testCase.laterUnits, testCase.laterTTL))
+				later := makeGrant(scenario.MakeShardID(home), testCase.laterUnits)
+				scenario.expectCode(protocol.CodeOK, lostSite, later)
+				if testCase.isRefunded {
+					scenario.expectCode(protocol.CodeOK, lostSite, makeRelease(later.ID, "refund", testCase.laterUnits))
+				}
 			}
 			scenario.replaceSite(lostSite)
 			confirm := protocol.Request{Operation: protocol.OperationConfirm, ID: paid.ID}
