@@ -25,6 +25,7 @@ A vouch no longer counts an empty disk, since a recovery now covers that case wi
 - The origin's count kept a retired shard's decreases, which the new incarnation announced again. That made a false `sold_out`.
 - A log can end between two items of a cart's release. The first item was then returned twice.
 - A release without a response, imported in the file's order, could take the units of an acknowledged one.
+- An unanswered release was imported after one that had reported 0 units, so no response ever reported the units.
 - A halted replica kept its node from creating a new incarnation of another shard.
 
 ## Duration

@@ -92,17 +92,17 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 }
 
 // selectNextCall returns first, unless that releases all that remains and has reported fewer units than the record has.
-// A partial release without a response then preceded it, and would exceed the grant afterwards.
+// A release without a response then preceded it, and would find too few units afterwards.
 func (current *importer) selectNextCall(calls []protocol.ImportedCall, isApplied []bool, first int) int {
 	call := &calls[first]
-	if call.Request.Operation != protocol.OperationRelease || call.Request.Quantity != 0 || call.Response == nil || call.IsUncertain() || call.Response.Released == 0 {
+	if call.Request.Operation != protocol.OperationRelease || call.Request.Quantity != 0 || call.Response == nil || call.IsUncertain() {
 		return first
 	}
 	pool, remaining, _ := current.record.SelectReleasedItem(&call.Request)
 	for index := first + 1; index < len(calls) && remaining > call.Response.Released; index++ {
 		request := &calls[index].Request
 		if !isApplied[index] && calls[index].IsUncertain() && request.Operation == protocol.OperationRelease &&
-			(pool == "" || request.Pool == pool) && request.Quantity > 0 && request.Quantity <= remaining-call.Response.Released {
+			(pool == "" || request.Pool == pool) && cmp.Or(request.Quantity, remaining) <= remaining-call.Response.Released {
 			return index
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -179,4 +180,19 @@ func TestOverdueHoldWithAnUnansweredConfirmGetsItsTTLAgain(t *testing.T) {
 			scenario.finish()
 		})
 	}
+}
+
+func TestUnansweredReleasePrecedesOneThatReportedNoUnits(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 2, false)
+	order := makeGrant(scenario.MakeID(lostSite), 3)
+	unanswered := makeRelease(order.ID, "first", 0)
+	for _, request := range []protocol.Request{order, unanswered, makeRelease(order.ID, "second", 0)} {
+		scenario.expectCode(protocol.CodeOK, lostSite, request)
+	}
+	scenario.replaceSite(lostSite)
+	calls := slices.DeleteFunc(scenario.ListRecordedCalls(), func(call disaster.RecordedCall) bool { return call.Request == unanswered })
+	scenario.settle(disaster.SettleOptions{Calls: append(calls, makeUnansweredCall(unanswered))})
+	replay := scenario.expectCode(protocol.CodeOK, lostSite, unanswered)
+	scenario.require(replay.Response.Released == 3, "released=%d, expected 3", replay.Response.Released)
 }
