@@ -59,6 +59,7 @@ paths:
                 pool: {$ref: "#/components/schemas/Name"}
                 quantity: {$ref: "#/components/schemas/Quantity"}
                 items: {$ref: "#/components/schemas/Items"}
+                reference: {$ref: "#/components/schemas/Reference"}
                 ttl_ms: {$ref: "#/components/schemas/TTL"}
       responses:
         "201":
@@ -423,7 +424,7 @@ paths:
       description: Following next_cursor yields every committed event of the site's undeleted pools exactly once, in order for each grant.
       parameters:
         - {name: site, in: query, description: The default is the node's own site., schema: {type: string}}
-        - {name: cursor, in: query, description: The previous page's next_cursor. Without it the feed starts at its beginning., schema: {type: string}}
+        - {name: cursor, in: query, description: "The previous page's next_cursor, or now for the end of the feed. Without it the feed starts at its beginning.", schema: {type: string}}
         - {name: limit, in: query, description: The most events in the page., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: wait_ms, in: query, description: How long to wait for a first event., schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
       responses:
@@ -745,6 +746,7 @@ components:
     Delta: {type: integer, format: int64, minimum: -9007199254740991, maximum: 9007199254740991, description: Not 0.}
     TTL: {type: integer, nullable: true, format: int64, minimum: 1, maximum: 31536000000, description: Milliseconds until an unconfirmed hold expires.}
     State: {type: string, enum: [held, confirmed, released, expired, none]}
+    Reference: {type: string, nullable: true, maxLength: 255, description: "The caller's own text, up to 255 bytes without control characters. A repeat must have the same."}
     Durability:
       type: string
       enum: [local, remote]
@@ -820,6 +822,7 @@ components:
         state: {$ref: "#/components/schemas/State"}
         remaining: {$ref: "#/components/schemas/Units"}
         expires_at: {type: string, format: date-time, description: Present in the states held and expired.}
+        reference: {$ref: "#/components/schemas/Reference"}
     Release:
       type: object
       additionalProperties: false
@@ -838,6 +841,7 @@ components:
         items: {$ref: "#/components/schemas/Items"}
         if_state: {$ref: "#/components/schemas/IfState"}
         id: {$ref: "#/components/schemas/Name"}
+        reference: {$ref: "#/components/schemas/Reference"}
         grant_id: {$ref: "#/components/schemas/Name"}
         pool: {$ref: "#/components/schemas/Name"}
         quantity: {$ref: "#/components/schemas/Quantity"}
@@ -902,15 +906,24 @@ components:
     Event:
       type: object
       additionalProperties: false
-      required: [event_id, type, time, pool, quantity]
+      required: [event_id, change_id, type, time, pool, quantity]
       properties:
         event_id: {type: string, description: Unique in the cluster.}
-        type: {type: string, enum: [granted, held, confirmed, extended, released, expired, cancelled, adjusted, purged], description: "purged says that the consumer may have missed events of a deleted pool, whose retention has ended."}
+        change_id: {type: string, description: "Shared by the events of one change, such as those of a cart's items."}
+        type:
+          type: string
+          enum: [granted, held, confirmed, extended, released, expired, cancelled,
+            created, adjusted, scheduled, opened, closed, deleted, purged]
+          description: purged says that the consumer may have missed events of a deleted pool, whose retention has ended.
         time: {type: string, format: date-time, description: "By the deciding node's clock. 1970-01-01T00:00:00Z if the change predates stored times."}
         pool: {type: string}
-        quantity: {type: integer, format: int64, description: The units that the change affects. Signed for an adjustment.}
-        grant_id: {type: string, description: Absent for an adjustment.}
-        id: {type: string, description: "The id of the release, extension or adjustment."}
+        quantity: {type: integer, format: int64, description: "The units that the change affects. Signed for an adjustment, and the limit for a creation."}
+        grant_id: {type: string, description: Absent for a change to a pool.}
+        id: {type: string, description: "The id of the release, extension, adjustment or call on a pool."}
+        reference: {$ref: "#/components/schemas/Reference"}
+        previous_state: {$ref: "#/components/schemas/State"}
+        expires_at: {type: string, format: date-time, description: In the events of a hold before its confirm.}
+        opens_at: {type: string, format: date-time, description: That of a created pool.}
     Audit:
       type: object
       additionalProperties: false

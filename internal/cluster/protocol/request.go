@@ -62,6 +62,8 @@ type Request struct {
 	IfHeld bool
 	// IsRemote delays the response until another site has synced the result. It is no part of the request's identity.
 	IsRemote bool
+	// Reference is the caller's own text for a grant, and Channel selects the windows of a Schedule in which it is sold.
+	Reference, Channel string
 }
 
 // ListItems returns the items of a cart, or the only item of any other request.
@@ -114,7 +116,7 @@ type Query struct {
 	OpensAtMillis int64
 	// SelectsBusiest restricts a page of pools to each shard's few with the highest AttemptRate.
 	SelectsBusiest bool
-	// Position is 0, or a position in the shard's event feed.
+	// Position is 0, EndPosition, or a position in the shard's event feed.
 	Position uint64
 	// DeletionKey is scoped to the pool and to Force. All deletions without a key share "".
 	DeletionKey string
@@ -221,6 +223,8 @@ type Grant struct {
 	State           State
 	// Cart is set for a grant over several pools. Quantity and Remaining are then sums, unless Pool selects an item.
 	Cart *Cart
+	// These are as in the Request.
+	Reference, Channel string
 }
 
 // Report is one page of the response to OperationReadPools or OperationListGrants.

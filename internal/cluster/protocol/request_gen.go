@@ -358,8 +358,8 @@ func (z Code) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Quantity)
@@ -381,6 +381,8 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.Cart.Items[za0001].Remaining)
 		}
 	}
+	o = msgp.AppendString(o, z.Reference)
+	o = msgp.AppendString(o, z.Channel)
 	return
 }
 
@@ -545,6 +547,22 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reference, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reference")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Channel, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Channel")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -568,6 +586,7 @@ func (z *Grant) Msgsize() (s int) {
 			s += 1 + msgp.StringPrefixSize + len(z.Cart.Items[za0001].Pool) + msgp.Int64Size + msgp.Int64Size
 		}
 	}
+	s += msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel)
 	return
 }
 
@@ -1650,8 +1669,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Pool)
@@ -1683,6 +1702,8 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IfHeld)
 	o = msgp.AppendBool(o, z.IsRemote)
+	o = msgp.AppendString(o, z.Reference)
+	o = msgp.AppendString(o, z.Channel)
 	return
 }
 
@@ -1870,6 +1891,22 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reference, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reference")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Channel, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Channel")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1898,7 +1935,7 @@ func (z *Request) Msgsize() (s int) {
 			s += 1 + msgp.StringPrefixSize + len(z.Cart.Items[za0001].Pool) + msgp.Int64Size + msgp.Int64Size
 		}
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel)
 	return
 }
 

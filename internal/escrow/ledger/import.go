@@ -184,6 +184,7 @@ func (current *importer) importCreation(request *protocol.Request) (isAdded bool
 		pool := current.AddPool(request.Pool, request.Quantity)
 		pool.AdjustLimit(request.Quantity)
 		pool.SaveLimitRecord()
+		pool.SaveCreationEvent()
 	})
 	return true, nil
 }
@@ -336,7 +337,7 @@ func (current *importer) importRelease(call *protocol.ImportedCall) (isAdded boo
 	if release.Released == 0 && record.State == protocol.StateHeld && itemPool == "" {
 		current.returnItems(protocol.EventExpired, "", "", 0)
 	}
-	current.returnItems(protocol.EventReleased, request.ReleaseID, itemPool, request.Quantity)
+	current.returnItems(protocol.EventReleased, releaseID, itemPool, request.Quantity)
 	current.PutRelease(current.id, releaseID, record, release)
 	return true, nil
 }

@@ -213,6 +213,7 @@ func AppendStreamCall(output []byte, request *protocol.Request) []byte {
 	if request.ReleaseID != "" {
 		output = appendString(append(output, `,"id":`...), request.ReleaseID)
 	}
+	output = appendLabels(output, request.Reference, request.Channel)
 	if request.IsRemote {
 		output = append(output, `,"durability":"remote"`...)
 	}

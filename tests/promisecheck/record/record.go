@@ -47,11 +47,12 @@ type Request struct {
 	// Pool is also the prefix of ListPools.
 	Pool string `json:"pool,omitempty"`
 	// Quantity is also the limit of CreatePool, the delta of Adjust and the size of a page. A release with 0 releases everything.
-	Quantity  int64 `json:"quantity,omitempty"`
-	TTLMillis int64 `json:"ttl_ms,omitempty"`
-	Items     Items `json:"items,omitzero"`
-	OpensAt   Time  `json:"opens_at,omitempty"`
-	IsForced  bool  `json:"force,omitempty"`
+	Quantity  int64  `json:"quantity,omitempty"`
+	TTLMillis int64  `json:"ttl_ms,omitempty"`
+	Items     Items  `json:"items,omitzero"`
+	OpensAt   Time   `json:"opens_at,omitempty"`
+	IsForced  bool   `json:"force,omitempty"`
+	Reference string `json:"reference,omitempty"`
 	// StateFilter restricts an Export.
 	StateFilter string `json:"state,omitempty"`
 	Site        string `json:"site,omitempty"`
