@@ -160,6 +160,7 @@ var failpoints = []entry{
 	{"shard_created_without_bootstrap", "testing/sim", "TestClusterOnEmptyDirectoriesCreatesNoShard"},
 	{"history_identified_by_index", "testing/sim", "TestForkHaltsHoweverLongItHasGrown"},
 	{"unchecked_record_replaced", "testing/sim", "TestForkHaltsHoweverLongItHasGrown"},
+	{"first_election_by_majority", "testing/sim", "TestFirstElectionWaitsForEveryInitialVoter"},
 	{"empty_voter_counted", "testing/sim", "TestTwoEmptyVotersDoNotElectALaggingOne"},
 	{"witness_responds_before_fsync", "replication/shard", "TestJointMembershipWaitsForWitnesses"},
 	{"membership_not_witnessed", "replication/shard", "TestJointMembershipWaitsForWitnesses"},

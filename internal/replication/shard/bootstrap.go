@@ -4,8 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
-
+	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -103,7 +102,26 @@ func (r *replica) createShard() {
 	if r.phase == phasePolling && r.canCreateShard() {
 		r.logger.Info("creating the shard")
 		r.adoptAnswers(r.findLongestLog(r.hasAnswered))
-	} else if r.role == raft.StatePreCandidate && r.hardState.Term == 0 {
-		r.election.deadline = r.manager.clock // The other voters dropped its requests until they had created the shard.
+	} else if r.isAwaitingInitialVoters() {
+		r.sendVoterPolls() // They may have created the shard since.
+	}
+}
+
+// isAwaitingInitialVoters delays the first election until every voter has synced its part in the creation. An empty
+// disk is then always a lost one, so a single loss leaves two logs.
+func (r *replica) isAwaitingInitialVoters() bool {
+	return r.phase == phaseActive && r.log.getLast().Index == 0 && len(r.listUnjoinedVoters()) > 0 && !failpoint.IsEnabled("first_election_by_majority")
+}
+
+func (r *replica) listUnjoinedVoters() []memberID {
+	return slices.DeleteFunc(r.listPolledVoters(), func(id memberID) bool { return slices.Contains(r.recovery.joinedVoters, id) })
+}
+
+func (r *replica) recordJoinedVoter(id memberID, answer *pollAnswer) {
+	if !r.isAwaitingInitialVoters() || answer.hasEmptyDisk() {
+		return
+	}
+	if r.recovery.joinedVoters = insertMember(r.recovery.joinedVoters, id); r.canCampaign() && r.getRank() == 0 {
+		r.election.deadline = r.manager.clock
 	}
 }

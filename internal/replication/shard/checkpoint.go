@@ -58,6 +58,7 @@ func (r *replica) captureCheckpoint(applied image, unapplied []*raftpb.Entry) *c
 		Log: logRecord{
 			Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(unapplied),
 			Runs: r.runs, IsUnwitnessed: r.recovery.isUnwitnessed, WitnessedNodeCount: r.recovery.witnessedNodeCount, DiskRunID: r.recovery.diskRunID,
+			HasJoinedCreation: r.recovery.hasJoinedCreation,
 		},
 	}
 }

@@ -132,7 +132,7 @@ func (r *replica) canCampaign() bool {
 		hasRecovered = r.raft != nil
 	}
 	// Raft would count the votes of the applied membership.
-	return hasRecovered && !r.manager.isShuttingDown && r.newest.hasVoter(r.id) && r.state.membership.Version == r.newest.Version
+	return hasRecovered && !r.isAwaitingInitialVoters() && !r.manager.isShuttingDown && r.newest.hasVoter(r.id) && r.state.membership.Version == r.newest.Version
 }
 
 // handleElectionTimeout polls the other members, which is also how a replica that was removed while it

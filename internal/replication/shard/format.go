@@ -43,10 +43,11 @@ type logRecord struct {
 	Newest *membership
 	// Witnessed is set, with no other field, in a record that belongs to no replica.
 	Witnessed []witnessRecord
-	// These three are meaningful only beside Runs.
+	// These four are meaningful only beside Runs.
 	IsUnwitnessed      bool
 	WitnessedNodeCount int
 	DiskRunID          uint64
+	HasJoinedCreation  bool
 }
 
 // witnessRecord is what a shard's leaders have reported to this node.

@@ -315,8 +315,8 @@ func (z *image) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.Sequence)
 	// array header, size 3
@@ -357,6 +357,7 @@ func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsUnwitnessed)
 	o = msgp.AppendInt(o, z.WitnessedNodeCount)
 	o = msgp.AppendUint64(o, z.DiskRunID)
+	o = msgp.AppendBool(o, z.HasJoinedCreation)
 	return
 }
 
@@ -520,6 +521,14 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasJoinedCreation, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasJoinedCreation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -548,7 +557,7 @@ func (z *logRecord) Msgsize() (s int) {
 	for za0002 := range z.Witnessed {
 		s += z.Witnessed[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.IntSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

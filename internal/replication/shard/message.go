@@ -202,6 +202,8 @@ type pollAnswer struct {
 	Evidence                evidence
 	// Pending lists the results of the unapplied changes in the sender's log.
 	Pending []membership
+	// HasJoinedCreation distinguishes a log without entries from an empty disk.
+	HasJoinedCreation bool
 }
 
 // chunkRequest asks for the bytes at Offset of the record log, or of an image if IsImage is set.
@@ -214,8 +216,8 @@ type chunkRequest struct {
 	Checksum uint32
 	// IsSmall asks for a chunk of records that is smallChunkDivisor times smaller.
 	IsSmall bool
-	// SizeShift is the number of times to halve the chunk, for a slow link.
-	SizeShift uint8
+	// SizeShift is the number of times to halve the chunk, for a slow link. If it is negative, it doubles an urgent chunk.
+	SizeShift int8
 }
 
 // chunk answers a chunkRequest. Offsets and sizes count bytes in the record log, and rows in an image.

@@ -244,7 +244,7 @@ func (z *chunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.ImageIndex)
 	o = msgp.AppendUint32(o, z.Checksum)
 	o = msgp.AppendBool(o, z.IsSmall)
-	o = msgp.AppendUint8(o, z.SizeShift)
+	o = msgp.AppendInt8(o, z.SizeShift)
 	return
 }
 
@@ -297,7 +297,7 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SizeShift, bts, err = msgp.ReadUint8Bytes(bts)
+		z.SizeShift, bts, err = msgp.ReadInt8Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SizeShift")
 			return
@@ -319,7 +319,7 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chunkRequest) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size
+	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Int8Size
 	return
 }
 
@@ -1486,8 +1486,8 @@ func (z *nodeHealth) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendUint64(o, z.Term)
 	// array header, size 2
@@ -1513,6 +1513,7 @@ func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.HasJoinedCreation)
 	return
 }
 
@@ -1660,6 +1661,14 @@ func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasJoinedCreation, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasJoinedCreation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1678,6 +1687,7 @@ func (z *pollAnswer) Msgsize() (s int) {
 	for za0001 := range z.Pending {
 		s += z.Pending[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -127,6 +127,8 @@ func (r *replica) answerPoll(from memberID, request *pollRequest) {
 		IsActive:      r.phase == phaseActive,
 		Evidence:      r.getEvidence(),
 		Pending:       r.listPendingMemberships(),
+
+		HasJoinedCreation: r.recovery.hasJoinedCreation,
 	}}
 	if failpoint.IsEnabled("poll_response_before_fsync") {
 		r.sendEnvelope(answer)
@@ -147,6 +149,7 @@ func (r *replica) receivePollAnswer(received *envelope) {
 	if r.phase != phaseActive {
 		r.recovery.answers[received.From] = result
 	}
+	r.recordJoinedVoter(received.From, answer)
 	r.learnEvidence(answer.Evidence)
 	r.completePollRound()
 }
@@ -215,11 +218,18 @@ func (r *replica) hasProof(id memberID) bool {
 	return (id == r.id && r.isProven) || (runID != 0 && runID == r.runs.getID(id))
 }
 
-// hasLog reports whether id is this replica or has answered, with a log that is neither empty nor marked.
-func (r *replica) hasLog(id memberID) bool { return !r.hasEmptyLog(id) && r.getMemberMark(id) == 0 }
+// hasLog reports whether id is this replica or has answered, with a disk that is neither empty nor marked.
+func (r *replica) hasLog(id memberID) bool { return !r.hasEmptyDisk(id) && r.getMemberMark(id) == 0 }
 
-func (r *replica) hasEmptyLog(id memberID) bool {
-	return (id != r.id || r.log.getLast().Index == 0) && (!r.hasAnswered(id) || r.recovery.answers[id].Last.Index == 0)
+func (r *replica) hasEmptyDisk(id memberID) bool {
+	if id == r.id {
+		return r.log.getLast().Index == 0 && !r.recovery.hasJoinedCreation
+	}
+	return !r.hasAnswered(id) || r.recovery.answers[id].hasEmptyDisk()
+}
+
+func (answer *pollAnswer) hasEmptyDisk() bool {
+	return answer.Last.Index == 0 && !answer.HasJoinedCreation
 }
 
 // getMemberMark returns 0 for another member that has not answered.

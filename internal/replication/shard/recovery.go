@@ -24,6 +24,10 @@ type recovery struct {
 	diskRunID uint64
 	// recordedRunID is that of the last recordRecoveredRun.
 	recordedRunID uint64
+	// hasJoinedCreation means that the disk ended a poll before the shard's first entry. It is saved with the runs.
+	hasJoinedCreation bool
+	// joinedVoters have reported the same.
+	joinedVoters []memberID
 
 	// witnessRecords holds the last response of each witness, in any round.
 	witnessRecords map[topology.NodeID]evidence
@@ -236,8 +240,11 @@ func (r *replica) adoptAnswers(longest position) {
 	r.recovery.isComplete = true
 	wasPolling := r.phase == phasePolling
 	if wasPolling {
-		if r.log.getLast().Index == 0 && r.recovery.target.Index > 0 && r.newest.hasVoter(r.id) {
-			r.manager.addMark(r.shard, markRefilling) // A part of the log must not count as a log after a restart.
+		if r.hasEmptyDisk(r.id) && r.newest.hasVoter(r.id) {
+			r.recovery.hasJoinedCreation = r.recovery.target.Index == 0 && !r.knowsOfCommit()
+			if r.recovery.target.Index > 0 {
+				r.manager.addMark(r.shard, markRefilling) // A part of the log must not count as a log after a restart.
+			}
 		}
 		// The vote is spent, since this member may have cast it before the restart.
 		adopted := hardState{Term: highestTerm, Vote: uint64(r.id)}
@@ -251,7 +258,7 @@ func (r *replica) adoptAnswers(longest position) {
 	r.checkForLostLog(longest)
 	r.checkCaughtUp()
 	switch { // If there is a leader, its followers ignore the pre-vote.
-	case !wasPolling || !r.canCampaign():
+	case !wasPolling || (!r.canCampaign() && !r.isAwaitingInitialVoters()):
 	case r.getRank() == 0:
 		r.election.deadline = r.manager.clock
 	case r.manager.clock >= witnessTimeout: // The preferred node has had that long to start.

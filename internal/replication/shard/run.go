@@ -87,7 +87,7 @@ func (r *replica) recordRecoveredRun() {
 // markFormerDisk marks this disk if the member has recovered on another one since it last ran here.
 func (r *replica) markFormerDisk() {
 	recoveredID := r.runs.getRun(r.id).RecoveredID
-	if r.log.getLast().Index > 0 && recoveredID > r.recovery.diskRunID && (!r.isProven || recoveredID > r.recovery.runID) {
+	if !r.hasEmptyDisk(r.id) && recoveredID > r.recovery.diskRunID && (!r.isProven || recoveredID > r.recovery.runID) {
 		r.manager.addMark(r.shard, markSuspected)
 	}
 }

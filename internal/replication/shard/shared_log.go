@@ -128,6 +128,7 @@ func (r *replica) writeLogRecord(entries []*raftpb.Entry) {
 	if r.hasUnsavedMembers {
 		record.Runs, record.Newest, r.hasUnsavedMembers = r.runs, &r.newest, false
 		record.IsUnwitnessed, record.WitnessedNodeCount, record.DiskRunID = r.recovery.isUnwitnessed, r.recovery.witnessedNodeCount, r.recovery.diskRunID
+		record.HasJoinedCreation = r.recovery.hasJoinedCreation
 	}
 	r.writtenOffset = r.manager.log.appendRecord(&record)
 	r.deferWatermark()

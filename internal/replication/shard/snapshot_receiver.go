@@ -25,7 +25,7 @@ const (
 	chunkPauseFactor  = 4
 	maxChunkPause     = 2 * tickInterval
 	// maxUnsyncedChunks bounds the fetched records that are not yet durable, so that the sync before
-	// the install is short and does not delay the WAL.
+	// the install is short and does not delay the WAL. An urgent transfer has no such bound.
 	maxUnsyncedChunks = 8
 )
 
@@ -46,7 +46,8 @@ type download struct {
 	// missingBytes is how far the record log was behind the leader's at the last pause.
 	missingBytes int64
 	isChunkSmall bool
-	sizeShift    uint8
+	sizeShift    int8
+	isUrgent     bool // According to the last chunk.
 
 	isNearEnd  bool
 	imageIndex uint64
@@ -88,7 +89,7 @@ func (r *replica) advanceDownload() {
 		r.requestChunk(&chunkRequest{Offset: math.MaxInt64})
 	case d.nextRequestAt == d.requestedAt+chunkTimeout && r.election.lastContact < d.nextRequestAt:
 		// Only a later message of the leader shows that the chunk is lost. Repeats would congest a slow link.
-	case records.IsBacklogged() || d.unsyncedChunks >= maxUnsyncedChunks:
+	case records.IsBacklogged() || (d.unsyncedChunks >= maxUnsyncedChunks && !d.isUrgent):
 	case d.isNearEnd && d.image == nil:
 		r.requestChunk(&chunkRequest{IsImage: true, ImageIndex: d.imageIndex, Offset: d.rowCount})
 	default:
@@ -106,11 +107,16 @@ func (r *replica) requestChunk(request *chunkRequest) {
 }
 
 // adaptChunkSize follows the arrival of a chunk. It aims at a latency just below chunkTimeout.
-func (d *download) adaptChunkSize(now time.Duration) {
-	latency := now - d.requestedAt
-	if latency < chunkTimeout/2 && d.sizeShift > 0 {
+func (r *replica) adaptChunkSize(received *chunk) {
+	d, minSizeShift := r.download, int8(0)
+	if d.isUrgent = received.IsUrgent; d.isUrgent {
+		minSizeShift = getMinSizeShift(r.manager.config.Tuning.ChunkBytes)
+	}
+	latency := r.manager.clock - d.requestedAt
+	if latency < chunkTimeout/2 {
 		d.sizeShift--
 	}
+	d.sizeShift = max(d.sizeShift, minSizeShift)
 	for ; latency >= chunkTimeout && d.sizeShift < maxSizeShift; latency /= 2 {
 		d.sizeShift++
 	}
@@ -143,7 +149,7 @@ func (r *replica) receiveRecordChunk(received *chunk) error {
 	} else if err != nil {
 		return err
 	}
-	d.adaptChunkSize(r.manager.clock)
+	r.adaptChunkSize(received)
 	missingBytes, chunkBytes := received.TotalSize-records.GetLength(), int64(r.manager.config.Tuning.ChunkBytes)
 	if received.IsUrgent {
 		d.nextRequestAt = 0
@@ -200,7 +206,7 @@ func (r *replica) receiveImageChunk(received *chunk) {
 		r.dropMalformedImage(err)
 		return
 	}
-	d.adaptChunkSize(r.manager.clock)
+	r.adaptChunkSize(received)
 	d.imageParts = append(d.imageParts, part)
 	if d.rowCount += rowCount; d.rowCount < received.TotalSize {
 		d.nextRequestAt = 0

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"math/bits"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
@@ -15,6 +16,12 @@ const retainedRowsFactor = 4
 
 // urgentChunkFactor enlarges the chunks for a follower without which the shard commits nothing.
 const urgentChunkFactor = 4
+
+// getMinSizeShift returns the shift that takes chunkBytes up to defaultChunkBytes. One chunk travels per round trip, so
+// a lower limit would bound the rate of an urgent transfer below that of the link.
+func getMinSizeShift(chunkBytes int) int8 {
+	return -int8(bits.Len(uint(defaultChunkBytes / chunkBytes / 2)))
+}
 
 // getMaxRetainedLogSize bounds the log that is kept for a follower that is catching up. The bound grows with the rows,
 // like the duration of a snapshot transfer, which is wasted if the entries of that time are gone.
@@ -42,12 +49,12 @@ func (s *supervisor) serveChunk(to memberID, request *chunkRequest) error {
 	}
 	chunkBytes, isUrgent := s.replica.manager.config.Tuning.ChunkBytes, !s.replica.state.membership.hasQuorum(s.canAcknowledge)
 	if isUrgent {
-		chunkBytes *= urgentChunkFactor
+		chunkBytes = urgentChunkFactor * chunkBytes << -max(min(request.SizeShift, 0), getMinSizeShift(chunkBytes))
 	}
 	if request.IsImage || request.IsSmall { // Rows cost more to encode than records do to read.
 		chunkBytes /= smallChunkDivisor
 	}
-	chunkBytes = max(1, chunkBytes>>request.SizeShift, s.replica.manager.config.Tuning.ChunkBytes*urgentChunkFactor>>maxSizeShift)
+	chunkBytes = max(1, chunkBytes>>max(request.SizeShift, 0), s.replica.manager.config.Tuning.ChunkBytes*urgentChunkFactor>>maxSizeShift)
 	sendChunk := func(response *chunk) {
 		if s.upload != nil {
 			s.upload.deadline = s.replica.manager.clock + uploadTimeout

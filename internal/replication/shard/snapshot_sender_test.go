@@ -61,11 +61,11 @@ func (s *testSite) startBlockedInstall(follower *testNode) *checkpointer {
 	return checkpointer
 }
 
-// startOnlyFollowerBehind leaves the leader of shard 0 with one follower, which has missed the writes of downtime.
-func startOnlyFollowerBehind(t *testing.T, downtime time.Duration) *testSite {
+// startOnlyFollowerBehind leaves the leader of shard 0 with one follower, which needs a snapshot.
+func startOnlyFollowerBehind(t *testing.T) *testSite {
 	s := startTestSite(t, 3, 0)
 	s.nodes[2].kill()
-	s.runFor(downtime)
+	s.runFor(20 * time.Second)
 	s.maxNetworkDelay = 30 * time.Millisecond // Each chunk looks as if it had competed with live traffic.
 	s.nodes[1].kill()
 	s.nodes[2].start()
@@ -73,8 +73,18 @@ func startOnlyFollowerBehind(t *testing.T, downtime time.Duration) *testSite {
 }
 
 func TestSnapshotThatCommitsWaitForIsNotThrottled(t *testing.T) {
-	s := startOnlyFollowerBehind(t, 20*time.Second)
+	s := startOnlyFollowerBehind(t)
+	maxChunkBytes := 0
+	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool {
+		if sent.Chunk != nil {
+			maxChunkBytes = max(maxChunkBytes, len(sent.Chunk.Data))
+		}
+		return false
+	}
 	t.Logf("commitDelay=%v", s.waitForCommit(2*time.Second, 0))
+	if initialBytes := urgentChunkFactor * testTuning.ChunkBytes; maxChunkBytes <= 2*initialBytes {
+		t.Errorf("maxChunkBytes=%d, expected the chunks to grow from initialBytes=%d", maxChunkBytes, initialBytes)
+	}
 	if s.nodes[2].manager.GetCounters().SnapshotsInstalled == 0 {
 		t.Error("node 2 needed no snapshot")
 	}
@@ -117,6 +127,11 @@ func TestLeaderDropsTheLogOfAFollowerThatStaysDown(t *testing.T) {
 func TestKnownBugCommitsWaitForALargeSnapshot(t *testing.T) {
 	longtest.SkipByDefault(t)
 	knownbug.ExpectFailure(t, "timeout=2s while waiting until shard=0 commits", func(t *testing.T) {
-		startOnlyFollowerBehind(t, 2*time.Minute).waitForCommit(2*time.Second, 0)
+		s, leader, follower := newSiteWithOutdatedFollower(t, 32<<10, 256)
+		leader.limitBandwidth(follower.id, 2<<20)
+		s.nodes[1].kill()
+		follower.start()
+		s.runFor(time.Second) // Lets the acknowledgements of node 1 arrive.
+		s.waitForCommit(2*time.Second, 0)
 	})
 }

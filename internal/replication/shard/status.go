@@ -224,6 +224,8 @@ func (r *replica) describeProblem() string {
 			last.Term, last.Index, target.Term, target.Index)
 	case r.watermark.Member == 0 || r.hasSavedMark():
 		return "syncing the recovered log"
+	case r.isAwaitingInitialVoters() && r.leader == 0:
+		return fmt.Sprintf("waiting for voters=%v to create the shard; start them", r.manager.listNames(listNodes(r.listUnjoinedVoters())))
 	case !r.state.membership.hasVoter(r.id):
 		return "waiting to be promoted to a voter"
 	case r.newest.isJoint() && r.leader == 0 && r.manager.clock-r.election.leaderChangedAt >= leaderlessTimeout:

@@ -72,5 +72,5 @@ func (r *replica) mayBeVouchedFor(id memberID) bool {
 
 // hasVouchableLog is false for an empty disk, beside which one log may lack the last commits.
 func (r *replica) hasVouchableLog(id memberID) bool {
-	return r.mayBeVouchedFor(id) && (!r.hasEmptyLog(id) && r.getMemberMark(id)&markRefilling == 0 || failpoint.IsEnabled("vouch_counts_empty_disk"))
+	return r.mayBeVouchedFor(id) && (!r.hasEmptyDisk(id) && r.getMemberMark(id)&markRefilling == 0 || failpoint.IsEnabled("vouch_counts_empty_disk"))
 }

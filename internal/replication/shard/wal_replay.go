@@ -95,7 +95,7 @@ func (r *replica) replayRecord(record *logRecord) error {
 	}
 	if len(record.Runs) > 0 {
 		r.runs, r.recovery.isUnwitnessed, r.recovery.witnessedNodeCount = record.Runs, record.IsUnwitnessed, record.WitnessedNodeCount
-		r.recovery.diskRunID = record.DiskRunID
+		r.recovery.diskRunID, r.recovery.hasJoinedCreation = record.DiskRunID, record.HasJoinedCreation
 	}
 	r.log.appendEntries(decodeEntries(record.Entries))
 	// A record that was written during a snapshot install has an older commit index than the snapshot.

@@ -140,7 +140,7 @@ func (m *ReplicaManager) serveWitnessRequest(from topology.NodeID, shard topolog
 		known = known.merge(m.loadWatermarkEvidence(shard))
 	}
 	if r := m.findReplica(shard); !isReport && r != nil && r.phase != phaseDiverged {
-		hasRecord = hasRecord || r.hasLog(r.id)
+		hasRecord = hasRecord || (r.hasLog(r.id) && r.log.getLast().Index > 0)
 		known = known.merge(r.getEvidence()) // Leaders do not report to their voters.
 	}
 	response := &envelope{Shard: shard, Witness: &witnessMessage{

@@ -206,6 +206,18 @@ func TestCopyCatchesUpAtABoundedRate(t *testing.T) {
 		"expected a catch-up within 10s, below maxBytesPerSecond=%d, at under twice the wait", maxBytesPerSecond)
 }
 
+func TestSmallChunksDoNotDelayARemotelyDurableWrite(t *testing.T) {
+	t.Parallel()
+	config := Config{ShardCounts: []int{3, 3}, HasLongNames: true, SkipsStateChecks: true, DiskLatency: 8 * time.Millisecond}
+	config.Tuning.ChunkBytes, config.Tuning.RecordSegmentBytes = 512, 32<<10
+	scenario := newScenario(t, config, 10_000)
+	heal := scenario.Partition(scenario.ListSiteNodes(0))
+	scenario.runArrivals(time.Millisecond, time.Second, func() *Call { return scenario.Submit(0, makeGrant(scenario.MakeShardID(0), 1), nil) })
+	heal()
+	call := scenario.submitOnce(0, makeRemote(makeGrant(scenario.MakeShardID(0), 1)))
+	scenario.require(call.Response.Code == protocol.CodeOK && call.End-call.Start < progressDelay, "call=%v, expected a grant within timeout=%v", call, progressDelay)
+}
+
 func TestCopyAndBackupFreeDeletedPools(t *testing.T) {
 	t.Parallel()
 	const keptPool = "kept"
