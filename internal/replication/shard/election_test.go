@@ -83,8 +83,8 @@ func TestLeadershipReturnsOnlyAfterSlowDisksHaveRecovered(t *testing.T) {
 
 func TestDrainedLeaderWaitsForTheFlushesOfItsSuccessor(t *testing.T) {
 	s := startTestSite(t, 3, 0)
-	for _, node := range s.nodes {
-		node.maxDiskDelay = 500 * time.Millisecond
+	for _, node := range s.nodes { // Erratic disks would move the leadership before the drain.
+		node.minDiskDelay, node.maxDiskDelay = 400*time.Millisecond, 420*time.Millisecond
 	}
 	s.runFor(3 * time.Second)
 	before := s.countElections()

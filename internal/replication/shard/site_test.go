@@ -52,18 +52,18 @@ type event struct {
 
 // testNode is one machine. Its process is running if manager is not nil.
 type testNode struct {
-	site         *testSite
-	id           topology.NodeID
-	fs           *disk.MemoryFS
-	births       map[string]int64 // If it is not nil, fs has birth times. See timedFS.
-	watermarks   MemoryWatermarks
-	manager      *ReplicaManager
-	maxDiskDelay time.Duration
-	crashCount   int
-	isPaused     bool
-	backlog      []func() // Events that arrived during a pause.
-	timerAt      time.Duration
-	writers      []*writer
+	site                       *testSite
+	id                         topology.NodeID
+	fs                         *disk.MemoryFS
+	births                     map[string]int64 // If it is not nil, fs has birth times. See timedFS.
+	watermarks                 MemoryWatermarks
+	manager                    *ReplicaManager
+	minDiskDelay, maxDiskDelay time.Duration
+	crashCount                 int
+	isPaused                   bool
+	backlog                    []func() // Events that arrived during a pause.
+	timerAt                    time.Duration
+	writers                    []*writer
 	// err is the error that last stopped the process. It fails the test unless mayFail is set.
 	err     error
 	mayFail bool
@@ -375,7 +375,7 @@ func (n *testNode) Submit(work func() error, done func(error)) {
 	s, crashCount := n.site, n.crashCount
 	s.schedule(0, func() { // Work that NewReplicaManager submits belongs to the manager that it returns.
 		manager := n.manager
-		s.schedule(s.drawDelay(n.maxDiskDelay), func() {
+		s.schedule(n.minDiskDelay+s.drawDelay(n.maxDiskDelay-n.minDiskDelay), func() {
 			if manager != nil && n.crashCount == crashCount {
 				err := work()
 				s.schedule(s.drawDelay(100*time.Microsecond), func() { n.runOnLoop(manager, func() { done(err) }) })

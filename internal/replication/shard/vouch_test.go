@@ -165,7 +165,7 @@ func TestKnownBugHaltAfterAFalseVouchOutlastsTheDivergedDisk(t *testing.T) {
 		s.waitForCommit(2*time.Second, 0)
 		s.runFor(time.Second)
 		for _, node := range s.nodes {
-			node.kill()
+			node.crash() // No quorum has a proof, so none resumes before node 0 has responded.
 		}
 		s.startAll()
 		s.runFor(3 * time.Second)
