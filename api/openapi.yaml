@@ -233,9 +233,13 @@ paths:
         - {name: deleted, in: query, description: "The deleted pools instead, whose names cannot be reused, with figures of 0. It excludes name.", schema: {type: boolean}}
         - {name: cursor, in: query, description: The previous page's next_cursor., schema: {type: string}}
         - {name: limit, in: query, description: The most pools in the page., schema: {type: integer, minimum: 1, maximum: 10000}}
+        - {$ref: "#/components/parameters/IfNoneMatch"}
       responses:
+        "304": {$ref: "#/components/responses/NotModified"}
+        "503": {$ref: "#/components/responses/Unavailable"}
         "200":
-          description: If complete is false, pools may be missing.
+          description: If complete is false, pools may be missing. A long list is compressed if Accept-Encoding names gzip.
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
           content:
             application/json:
               schema:
@@ -279,9 +283,12 @@ paths:
         4XX: {$ref: "#/components/responses/Rejected"}
     get:
       operationId: getPool
-      summary: Read a pool's status from the node's cache (role read)
+      summary: Read a pool's status from memory (role read)
+      parameters: [{$ref: "#/components/parameters/IfNoneMatch"}]
       responses:
+        "304": {$ref: "#/components/responses/NotModified"}
         "200":
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
           description: At most 1 s stale while complete is true.
           content: {application/json: {schema: {$ref: "#/components/schemas/Pool"}}}
         "404": {$ref: "#/components/responses/NotFound"}
@@ -647,6 +654,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/DashboardData"}
         4XX: {$ref: "#/components/responses/Rejected"}
+  /proxy/1/pool-changes:
+    get:
+      operationId: getPoolChanges
+      summary: The changes of this node's table of pools (role read)
+      responses:
+        "200":
+          description: Input of escrowd proxy. Any release may replace this route.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "204": {description: The request has no position. Its token may read all pools.}
+        4XX: {$ref: "#/components/responses/Rejected"}
   /dashboard/faults:
     post:
       operationId: applyFault
@@ -677,15 +694,20 @@ components:
     Pool: {name: pool, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     IDInQuery: {name: grant_id, in: query, description: "The id, if the path has - in its place.", schema: {$ref: "#/components/schemas/Name"}}
     PoolInQuery: {name: pool_name, in: query, description: "The pool, if the path has - in its place.", schema: {$ref: "#/components/schemas/Name"}}
+    IfNoneMatch: {name: If-None-Match, in: header, description: The ETag of an earlier response., schema: {type: string}}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
       description: Stands in for the body's id, quoted or bare. If both are present they must agree.
       schema: {type: string}
   headers:
+    ETag: {description: "A hash of the uncompressed body, the same at every node and proxy.", schema: {type: string}}
     Replayed: {description: Present if the answer was saved by an earlier request., schema: {type: boolean}}
     GrantState: {description: "The current state, beside a replayed grant, confirm or extension.", schema: {$ref: "#/components/schemas/State"}}
   responses:
+    NotModified:
+      description: The body would equal the one that If-None-Match names.
+      headers: {ETag: {$ref: "#/components/headers/ETag"}}
     DashboardData:
       description: Input of the dashboard. Its members may change in any release.
       content: {application/json: {schema: {type: object}}}
@@ -898,7 +920,7 @@ components:
           description: limit - allocated, but at least 0, if complete is true. Otherwise only the units of the shards that answer.
         available_by_site:
           type: object
-          description: The free units of each site whose shards all respond, without those in flight. Absent in a list.
+          description: The free units of each site whose shards all respond, without those in flight. They add up to at most available.
           additionalProperties: {$ref: "#/components/schemas/Units"}
         open: {type: boolean}
         opens_at: {type: string, format: date-time, description: Absent once a call has opened or closed the pool.}

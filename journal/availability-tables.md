@@ -1,12 +1,5 @@
 # Availability reads from tables of changes
 
-**The code is only in history,** at `ddda961`. Apply it with `git diff 5e9fa35 ddda961 | git apply -3`. It is held back for these reasons:
-
-- It has had no independent review, and no sweep of seeds has finished on it.
-- In five `bench` runs on a saturated machine, 2 to 47% of the reads failed. The cause is unknown.
-- A revoked token can read through the proxy for up to 1 s, and a cold status can wait 6 s instead of 3.
-- It predates recovery and placement. `PoolFigures` needs `Quarantined`, a new incarnation needs a new snapshot, and `WritePoolStatus` needs `available_by_site`.
-
 ## Problem
 
 Each node [polled every recently read pool](pool-status.md) in every site, changed or not. With 13,200 skewed pools most reads missed that cache: one cost 2,400 peer
@@ -14,7 +7,7 @@ messages on 200 nodes, and 40,000 a second failed a fifth to a third of the buye
 
 ## Design
 
-Shards send changes, and each reader has a table of all pools: see `spec/availability.md` of that commit. One type, `poolview.Table`, is all four levels.
+Shards send changes, and each reader has a table of all pools: see [the rules](../spec/availability.md). One type, `poolview.Table`, is all four levels.
 
 | Option | Verdict |
 | --- | --- |

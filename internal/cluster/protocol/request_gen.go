@@ -1105,8 +1105,8 @@ func (z *PoolCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -1127,7 +1127,7 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.PageSize)
 	o = msgp.AppendString(o, z.SaleCallID)
 	o = msgp.AppendInt64(o, z.OpensAtMillis)
-	o = msgp.AppendBool(o, z.SelectsBusiest)
+	o = msgp.AppendBool(o, z.SumsAllSites)
 	o = msgp.AppendUint64(o, z.Position)
 	o = msgp.AppendString(o, z.DeletionKey)
 	if z.Recovery == nil {
@@ -1140,6 +1140,15 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, z.ClaimRecoveryNumber)
+	if z.Since == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Since.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+	}
 	return
 }
 
@@ -1306,9 +1315,9 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SelectsBusiest, bts, err = msgp.ReadBoolBytes(bts)
+		z.SumsAllSites, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SelectsBusiest")
+			err = msgp.WrapError(err, "SumsAllSites")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1357,6 +1366,25 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Since = nil
+		} else {
+			if z.Since == nil {
+				z.Since = new(ChangePosition)
+			}
+			bts, err = z.Since.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Since")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1382,6 +1410,11 @@ func (z *Query) Msgsize() (s int) {
 		s += z.Recovery.Msgsize()
 	}
 	s += msgp.Uint32Size
+	if z.Since == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Since.Msgsize()
+	}
 	return
 }
 
@@ -1407,7 +1440,6 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.NextCursor)
-	o = msgp.AppendInt64(o, z.AgeMillis)
 	o = msgp.AppendBool(o, z.Incomplete)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PendingSites)))
 	for za0003 := range z.PendingSites {
@@ -1437,6 +1469,15 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Recovery.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Recovery")
+			return
+		}
+	}
+	if z.Changes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Changes.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes")
 			return
 		}
 	}
@@ -1505,14 +1546,6 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.NextCursor, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "NextCursor")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.AgeMillis, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "AgeMillis")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1622,6 +1655,25 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Changes = nil
+		} else {
+			if z.Changes == nil {
+				z.Changes = new(ChangePage)
+			}
+			bts, err = z.Changes.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1644,7 +1696,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.Grants {
 		s += z.Grants[za0002].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.NextCursor) + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s += msgp.StringPrefixSize + len(z.NextCursor) + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0003 := range z.PendingSites {
 		s += msgp.StringPrefixSize + len(z.PendingSites[za0003])
 	}
@@ -1662,6 +1714,11 @@ func (z *Report) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Recovery.Msgsize()
+	}
+	if z.Changes == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Changes.Msgsize()
 	}
 	return
 }

@@ -68,7 +68,7 @@ func (leader *leader) needsSettlement(request *protocol.Request) bool {
 		return false
 	case leader.ledger.GetPhase().IsInheriting():
 		return true
-	case operation == protocol.OperationReadPools:
+	case operation == protocol.OperationReadPools || operation == protocol.OperationReadChanges:
 		return false
 	case operation.IsSaleCall():
 		return leader.ledger.GetPool(request.Pool) == nil

@@ -35,6 +35,7 @@ func (pool *Pool) putSaleRow(row saleRow) {
 	if row.sale != previous {
 		pool.saveSaleRecord()
 	}
+	pool.ledger.RecordChange(pool.Name)
 	value, _ := row.sale.MarshalMsg(msgp.AppendBool(nil, row.isAnnouncing)) // Fails only for types that a Sale does not contain.
 	pool.ledger.store.PutRow(saleRowPrefix+pool.Name, value)
 }

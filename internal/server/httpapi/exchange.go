@@ -69,6 +69,9 @@ func (front *Frontend) ReleaseExchange(exchange *Exchange) {
 // GetRequestCtx returns the underlying request and response.
 func (exchange *Exchange) GetRequestCtx() *fasthttp.RequestCtx { return exchange.http }
 
+// GetParameter returns the route's decoded path parameter.
+func (exchange *Exchange) GetParameter() string { return exchange.parameter }
+
 // GetSocket returns the caller's TCP connection.
 func (exchange *Exchange) GetSocket() *rawio.Conn { return getSocket(exchange.http.Conn()) }
 

@@ -71,6 +71,7 @@ var routes = compileRoutes([]Route{
 	{Method: http.MethodGet, Pattern: "/v1/cluster/status", Role: credentials.RoleRead, handle: (*Server).handleGetClusterStatus, isLargeRead: true},
 	{Method: http.MethodPost, Pattern: "/v1/shards/{shard}/vouch", Role: credentials.RoleAdmin, handle: (*Server).handleVouch},
 	{Method: http.MethodPost, Pattern: RecoveryPath, Role: credentials.RoleAdmin, handle: (*Server).handleRecoveryStep, HasBody: true},
+	{Method: http.MethodGet, Pattern: PoolChangesPath, Role: credentials.RoleRead, handle: (*Server).handlePoolChanges, isLargeRead: true},
 	{Method: http.MethodGet, Pattern: "/metrics", Role: credentials.RoleRead, handle: (*Server).handleMetrics},
 	{Method: http.MethodGet, Pattern: "/healthz", Role: rolePublic, handle: (*Server).handleHealth},
 	{Method: http.MethodGet, Pattern: "/readyz", Role: rolePublic, handle: (*Server).handleReadiness},

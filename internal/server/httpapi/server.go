@@ -65,6 +65,7 @@ type Server struct {
 	backend     Backend
 	credentials *credentials.Store
 	view        *poolview.View
+	lists       *PoolListWriter
 	feed        *eventfeed.Feed
 	dashboard   *dashboard.Dashboard
 	metrics     *metrics
@@ -83,7 +84,7 @@ func NewServer(config Config) *Server {
 	server := &Server{
 		backend:     config.Backend,
 		credentials: config.Credentials,
-		view:        poolview.New(config.Backend),
+		view:        poolview.New(config.Backend, config.Backend.GetNodeID().GetSiteIndex()),
 		feed:        eventfeed.New(config.Backend, config.Backend.GetNodeID().GetSiteIndex()),
 		pacer:       newConnectionPacer(),
 		streams:     streamSet{activity: make(protocol.Wakeup, 1)},
@@ -91,6 +92,7 @@ func NewServer(config Config) *Server {
 
 		largeReadCounts: make([]atomic.Int32, len(routes)),
 	}
+	server.lists = NewPoolListWriter(server.view.GetTable())
 	server.dashboard = dashboard.New(dashboard.Config{
 		GetCluster: config.Backend.GetCluster, View: server.view, Credentials: config.Credentials, DevCluster: config.DevCluster,
 	})
@@ -124,6 +126,7 @@ func (server *Server) Serve(listener net.Listener) error {
 
 // Shutdown closes the listener and waits until every request in progress has a response or ctx ends.
 func (server *Server) Shutdown(ctx context.Context) error {
+	server.view.GetTable().Close()
 	server.streams.isDraining.Store(true)
 	server.streams.activity.Signal()
 	return cmp.Or(server.DrainConnections(ctx), server.streams.waitUntilDrained(ctx))

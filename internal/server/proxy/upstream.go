@@ -37,6 +37,8 @@ type upstream struct {
 	client              atomic.Pointer[client.Client]
 	canSell, isVerified atomic.Bool
 
+	readPermit readPermit
+
 	// upstreamSet.mutex guards these.
 	referenceCount int
 	usedAt         time.Time

@@ -129,9 +129,26 @@ func (backend *Backend) Submit(requests []protocol.Request, responses []protocol
 	for index, request := range requests {
 		go func() {
 			responses[index] = backend.Respond(request)
+			if report := responses[index].Report; request.Query != nil && request.Query.Since != nil && report != nil && report.Changes == nil {
+				responses[index].Report = backend.convertToSnapshot(report, *request.Query.Since)
+			}
 			completed <- index
 		}()
 	}
+}
+
+// convertToSnapshot lets Respond give the cluster's totals as Report.Pools. All free units are in the first site.
+func (backend *Backend) convertToSnapshot(report *protocol.Report, since protocol.ChangePosition) *protocol.Report {
+	page := &protocol.ChangePage{Next: protocol.ChangePosition{Epoch: since.Epoch + 1}}
+	for _, site := range backend.Cluster.Sites {
+		page.Sites = append(page.Sites, protocol.SiteCoverage{Name: site.Name, IsComplete: !report.Incomplete})
+	}
+	for index := range report.Pools {
+		figures := protocol.MakePoolFigures(&report.Pools[index], true)
+		figures.FreeBySite = []int64{figures.Free}
+		page.Pools = append(page.Pools, figures)
+	}
+	return &protocol.Report{Changes: page, MapVersion: report.MapVersion}
 }
 
 // SubmitObserved responds to the requests concurrently.

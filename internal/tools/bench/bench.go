@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -89,7 +90,7 @@ func (run *Run) SendPart(ctx context.Context) (*Record, error) {
 	record.IDKind = run.IDKind
 	record.Floor = run.Cluster.measurePartFloor(ctx, run.Part)
 	var err error
-	run.generator, err = loadgen.NewGenerator(ctx, loadgen.Config{Target: &run.Cluster.Target, Workload: run.Workload, Plan: plan, Options: run.Options})
+	run.generator, err = loadgen.NewGenerator(ctx, loadgen.Config{Part: run.Part, Target: &run.Cluster.Target, Workload: run.Workload, Plan: plan, Options: run.Options})
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +166,11 @@ func (run *Run) summarizeHistory(plan *workload.Plan) *history.Summary {
 	if len(run.listOwnFaults()) == 0 && !run.HasExternalFaults {
 		options.LateExpiry = loadgen.ExpiryDelay
 	}
+	options.ChecksStatuses = slices.ContainsFunc(run.Workload.Streams, func(stream workload.Stream) bool { return stream.ReadsPerAttempt > 0 })
 	summarizer := history.NewSummarizer(options)
+	for status := range run.generator.RangeStatuses() {
+		summarizer.AddStatus(status)
+	}
 	for _, calls := range run.generator.ListCalls() {
 		summarizer.Add(calls)
 	}

@@ -30,9 +30,11 @@ type Report struct {
 	History   *history.Verdict `json:"history"`
 	ClockSkew Milliseconds     `json:"clock_skew_ms"`
 	// Ordinary and Hot describe the site-prefixed attempts that arrive while their show has seats.
-	Ordinary     Waits              `json:"ordinary_shows"`
-	Hot          Waits              `json:"hot_shows"`
-	WorstSeconds WorstSecondsReport `json:"worst_seconds"`
+	Ordinary            Waits              `json:"ordinary_shows"`
+	Hot                 Waits              `json:"hot_shows"`
+	WorstSeconds        WorstSecondsReport `json:"worst_seconds"`
+	Reads               Waits              `json:"reads"`
+	IncompleteReadCount int64              `json:"incomplete_reads"`
 	// Waits holds each class of requests over all streams.
 	Waits          map[string]Waits  `json:"waits"`
 	Streams        []StreamReport    `json:"streams"`
@@ -209,6 +211,7 @@ func newReport(record *Record) *Report {
 		report.Sites = append(report.Sites, SiteReport{header.SiteNames[index], SummarizeWaits(&site.Waits), site.UnavailableCount, site.ClientCount})
 	}
 	report.addStreams(record)
+	report.addReads(&measurements.Reads)
 	report.addSeconds(record)
 	report.WorstSeconds = findWorstSeconds(report.Seconds, header.Streams)
 	report.addCost(record.Usage)
@@ -254,6 +257,13 @@ func (report *Report) addStreams(record *Record) {
 	}
 	if noResponseCount > 0 {
 		report.Problems = append(report.Problems, fmt.Sprintf("%d requests got no final answer within the drain timeout", noResponseCount))
+	}
+}
+
+func (report *Report) addReads(reads *loadgen.ReadMeasurements) {
+	report.Reads, report.IncompleteReadCount = SummarizeWaits(&reads.Waits), reads.IncompleteCount
+	if reads.UnexpectedCount > 0 {
+		report.Problems = append(report.Problems, fmt.Sprintf("%d availability reads got neither their pool's status nor a 503", reads.UnexpectedCount))
 	}
 }
 

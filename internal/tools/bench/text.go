@@ -62,6 +62,7 @@ func (report *Report) WriteText(output io.Writer) error {
 			table.AddRow(fmt.Sprintf("stream %d: %s", index, class.label), stream.Waits[class.key])
 		}
 	}
+	table.AddRow("availability reads", report.Reads)
 	table.AddRow("generator lag", report.GeneratorLag)
 	table.AddRow("floor: round trip to a node", report.FloorRoundTrip)
 	table.AddRow("floor: fsync", report.FloorFsync)
@@ -72,6 +73,9 @@ func (report *Report) WriteText(output io.Writer) error {
 	report.writeFailures(output)
 	if report.CutSales.AttemptsWithSeats > 0 {
 		fmt.Fprintf(output, "During cuts: %v\n", report.CutSales)
+	}
+	if report.Reads.Count > 0 {
+		fmt.Fprintf(output, "Availability reads: %d failed and %d were incomplete, of %d\n", report.Reads.UnansweredCount, report.IncompleteReadCount, report.Reads.Count)
 	}
 	report.writeCost(output)
 	return report.WriteVerdict(output)
@@ -139,6 +143,9 @@ func (report *Report) WriteVerdict(output io.Writer) error {
 	}
 	fmt.Fprintln(output)
 	for _, promise := range history.Promises {
+		if promise == history.NoStaleStatus && report.Reads.Count == report.Reads.UnansweredCount+report.IncompleteReadCount {
+			continue // No status was complete.
+		}
 		if violations, found := report.History.Violations[promise]; found {
 			fmt.Fprintf(output, "  FAIL  %s: %d violations\n", promise, violations.Count)
 		} else if report.History.IDCount == 0 {

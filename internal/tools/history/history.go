@@ -164,6 +164,8 @@ type Options struct {
 	// LateExpiry is how long after the end of its TTL an unconfirmed hold may keep its units. If it
 	// is 0, as it must be under faults, the hold may keep them until a response says otherwise.
 	LateExpiry time.Duration
+	// ChecksStatuses keeps what the check of a Status needs, which makes a Summary larger.
+	ChecksStatuses bool
 }
 
 // Check runs both stages on a complete history. It reorders calls.

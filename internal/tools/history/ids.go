@@ -44,6 +44,9 @@ func (summarizer *Summarizer) Add(calls []Call) {
 // Finish returns the summary of all added calls.
 func (summarizer *Summarizer) Finish() *Summary {
 	for _, pool := range summarizer.summary.Pools {
+		if summarizer.summary.Options.ChecksStatuses { // Opposite steps of one tick are about to cancel.
+			pool.PossibleReturns, pool.PossibleGrants = pool.MinAllocated.selectSteps(-1), pool.MaxAllocated.selectSteps(1)
+		}
 		pool.compact()
 	}
 	return summarizer.summary

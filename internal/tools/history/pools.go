@@ -35,6 +35,7 @@ func (summary *Summary) Check(audits []Audit) *Verdict {
 		checker.checkOversell()
 		checker.checkRefusals()
 		checker.checkSale()
+		checker.checkStatuses()
 		for _, audit := range auditsByPool[index] {
 			checker.checkAudit(audit)
 		}

@@ -32,6 +32,9 @@ type PoolSummary struct {
 	// LastGrant is the granted request that was first sent last, if any.
 	LastGrant *Call
 	Sale      SaleEvidence
+	// These are the decreases of MinAllocated and the increases of MaxAllocated, if Options.ChecksStatuses is set.
+	PossibleReturns, PossibleGrants Series
+	Statuses                        []Status
 }
 
 // Refusal claims that fewer than Quantity units were unallocated at some instant in [Start, End).
@@ -64,6 +67,9 @@ func (summary *Summary) Merge(other *Summary) error {
 		pool.Refusals = append(pool.Refusals, added.Refusals...)
 		pool.Lifecycle = append(pool.Lifecycle, added.Lifecycle...)
 		pool.Absences = append(pool.Absences, added.Absences...)
+		pool.PossibleReturns = append(pool.PossibleReturns, added.PossibleReturns...)
+		pool.PossibleGrants = append(pool.PossibleGrants, added.PossibleGrants...)
+		pool.Statuses = append(pool.Statuses, added.Statuses...)
 		pool.Sale.merge(added.Sale)
 		if added.LastGrant != nil {
 			pool.noteGrant(added.LastGrant)
@@ -79,6 +85,8 @@ func (summary *Summary) Coarsen(poolIndex uint32, resolution time.Duration) {
 	pool, tickCount := summary.getPool(poolIndex), max(Tick(resolution/summary.Options.Resolution), 1)
 	pool.MinAllocated.roundSteps(tickCount, -1)
 	pool.MaxAllocated.roundSteps(tickCount, 1)
+	pool.PossibleReturns.roundSteps(tickCount, -1)
+	pool.PossibleGrants.roundSteps(tickCount, 1)
 	pool.Sale.compact(tickCount)
 }
 
@@ -93,7 +101,7 @@ func (pool *PoolSummary) noteGrant(call *Call) {
 // compact sorts the refusals by End and drops each one that its predecessor implies: a claim about
 // a shorter interval and no more units.
 func (pool *PoolSummary) compact() {
-	for _, series := range []*Series{&pool.MinAllocated, &pool.MaxAllocated, &pool.MinAdjusted, &pool.MaxAdjusted} {
+	for _, series := range []*Series{&pool.MinAllocated, &pool.MaxAllocated, &pool.MinAdjusted, &pool.MaxAdjusted, &pool.PossibleReturns, &pool.PossibleGrants} {
 		series.compact()
 	}
 	pool.Sale.compact(1)

@@ -18,11 +18,12 @@ const (
 	ReleaseOnce        Promise = "releases return units once"
 	NoFalseSoldOut     Promise = "no false sold_out"
 	SoldOnlyWhileOpen  Promise = "on sale exactly while open"
+	NoStaleStatus      Promise = "no stale complete status"
 	NoUnexpectedStatus Promise = "no unexpected status"
 )
 
 // Promises lists every check in report order.
-var Promises = []Promise{NoOversell, OneOutcome, NothingLost, NoLeak, ReleaseOnce, NoFalseSoldOut, SoldOnlyWhileOpen, NoUnexpectedStatus}
+var Promises = []Promise{NoOversell, OneOutcome, NothingLost, NoLeak, ReleaseOnce, NoFalseSoldOut, SoldOnlyWhileOpen, NoStaleStatus, NoUnexpectedStatus}
 
 const maxExamplesPerPromise = 5
 

@@ -35,6 +35,8 @@ type Config struct {
 	Target   *Target
 	Workload *workload.Workload
 	Plan     *workload.Plan
+	// Part selects the availability reads.
+	Part workload.Part
 	Options
 }
 
@@ -49,7 +51,8 @@ type Generator struct {
 	start       time.Time
 	retryBudget *rate.Limiter
 	// ids is indexed like Plan.Attempts, and holds each adaptive id from its first try on.
-	ids []atomic.Pointer[string]
+	ids   []atomic.Pointer[string]
+	reads poolReads
 	// tries counts the sends in progress.
 	tries   sync.WaitGroup
 	buckets [bucketCount]struct {
@@ -82,6 +85,13 @@ func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 	siteRates := make([]float64, config.Workload.Cluster.SiteCount)
 	for index := range config.Plan.Attempts {
 		siteRates[config.Plan.Attempts[index].Site] += 1 / float64(config.Workload.Duration)
+	}
+	generator.reads.statuses = map[history.Status]struct{}{}
+	for streamIndex := range config.Workload.Streams {
+		for read := range config.Workload.GenerateReads(streamIndex, config.Part) {
+			siteRates[read.Site] += 1 / float64(config.Workload.Duration)
+			generator.reads.totalCount++
+		}
 	}
 	for siteIndex, rate := range siteRates {
 		if rate > 0 && config.Driver != DriverHTTP {
@@ -128,9 +138,13 @@ func (generator *Generator) GetElapsed() time.Duration { return time.Since(gener
 func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
 	attempts := generator.config.Plan.Attempts
 	// Spare threads only spin for work, which takes cores from a cluster on the same machine.
-	threadCount := minThreadCount + len(attempts)/int(1+ratePerThread*generator.config.Workload.Duration)
+	threadCount := minThreadCount + (len(attempts)+generator.reads.totalCount)/int(1+ratePerThread*generator.config.Workload.Duration)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(threadCount, runtime.GOMAXPROCS(0))))
 	random := rand.New(rand.NewPCG(uint64(generator.config.Workload.Seed), uint64(len(attempts))))
+	for streamIndex := range generator.config.Workload.Streams {
+		generator.reads.pendingCount.Add(1)
+		generator.reads.running.Go(func() { generator.sendReads(streamIndex) })
+	}
 	var due []*request
 	for nextIndex, isIdle := 0, false; !isIdle; {
 		now := generator.GetElapsed()
@@ -150,7 +164,7 @@ func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
 			generator.resumeBacklog(uint8(site), 1) // A site that is down completes no try that would.
 		}
 		wakeAt := generator.schedule.GetEarliest()
-		isIdle = nextIndex == len(attempts) && generator.pendingCount == 0
+		isIdle = nextIndex == len(attempts) && generator.pendingCount == 0 && generator.reads.pendingCount.Load() == 0
 		generator.mutex.Unlock()
 
 		for _, request := range due {
@@ -166,6 +180,8 @@ func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
 	}
 	generator.cancel()
 	generator.tries.Wait()
+	generator.reads.running.Wait()
+	generator.measurements.Reads = generator.reads.measurements
 	if proxies, isProxy := generator.driver.(*proxyDriver); isProxy {
 		generator.measurements.ProxyCPUTime = proxies.waitForExits()
 	}

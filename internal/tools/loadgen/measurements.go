@@ -39,6 +39,7 @@ type Measurements struct {
 	Seconds  []SecondMeasurements
 	Pools    []PoolMeasurements
 	CutSales workload.CutSales
+	Reads    ReadMeasurements
 	// ProxyCPUTime is that of the proxy driver's processes.
 	ProxyCPUTime time.Duration
 }
@@ -194,6 +195,7 @@ func (measurements *Measurements) Merge(other *Measurements) {
 	measurements.Hot.Merge(&other.Hot)
 	measurements.Lag.Merge(&other.Lag)
 	measurements.CutSales.Merge(other.CutSales)
+	measurements.Reads.merge(&other.Reads)
 	measurements.ProxyCPUTime += other.ProxyCPUTime
 	for index, added := range other.Streams {
 		stream := getElement(&measurements.Streams, index)

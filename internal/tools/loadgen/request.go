@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/tools/history"
 	"github.com/escrowd/escrowd/internal/tools/workload"
@@ -31,6 +32,8 @@ type driver interface {
 	obtainID(ctx context.Context, try try) (id, reason string)
 	// send sends one try and fills in the call's response.
 	send(ctx context.Context, try try, call *history.Call) (reason string)
+	// readPool returns the HTTP status of a read of a pool, or 0 without a response.
+	readPool(ctx context.Context, try try, name string) (pool client.Pool, status int)
 }
 
 // try names the node that gets one send of a request.

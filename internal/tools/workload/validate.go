@@ -77,9 +77,9 @@ func (workload *Workload) validate() error {
 		stream := &workload.Streams[index]
 		stream.fillDefaults(workload)
 		stream.validate(root.enterField("streams[%d]", index), workload, poolCount)
-		attemptCount += stream.Rate * float64(*stream.End-stream.Start)
+		attemptCount += stream.Rate * (1 + stream.ReadsPerAttempt) * float64(*stream.End-stream.Start)
 	}
-	root.require(attemptCount <= maxAttemptCount, "the number of attempts", attemptCount, fmt.Sprintf("must be at most %v", maxAttemptCount))
+	root.require(attemptCount <= maxAttemptCount, "the number of attempts and reads", attemptCount, fmt.Sprintf("must be at most %v", maxAttemptCount))
 	for index := range workload.Faults {
 		workload.Faults[index].validate(root.enterField("faults[%d]", index), workload)
 	}
@@ -136,6 +136,7 @@ func (stream *Stream) validate(field validator, workload *Workload, poolCount in
 		requireBetween(field, "quantity_weights key", quantity, 1, maxUnits)
 	}
 	field.requireWeights("quantity_weights", weights)
+	requireBetween(field, "reads_per_attempt", stream.ReadsPerAttempt, 0, 1e6)
 	requireBetween(field, "foreign_id_fraction", stream.ForeignIDFraction, 0, 1)
 	requireBetween(field, "duplicate_fraction", stream.DuplicateFraction, 0, 1)
 	requireBetween(field, "release_fraction", stream.ReleaseFraction, 0, 1)

@@ -80,6 +80,7 @@ type Stream struct {
 	Start             Seconds           `json:"start_s"`
 	End               *Seconds          `json:"end_s"`
 	Rate              float64           `json:"rate"`
+	ReadsPerAttempt   float64           `json:"reads_per_attempt,omitzero"`
 	SiteWeights       []float64         `json:"site_weights"`
 	Pools             PoolRange         `json:"pools"`
 	ExtraItems        []PoolRange       `json:"extra_items,omitzero"`

@@ -12,13 +12,23 @@ import (
 const (
 	// minScanPageSize is large enough that a short range rarely needs a second round.
 	minScanPageSize = 32
-	// cursorSeparator ends the name in an aggregator's cursor. No name has a control character.
-	cursorSeparator = "\x00"
+	sitePageSize    = 4000
 )
 
-func getCursorName(cursor string) string {
-	name, _, _ := strings.Cut(cursor, cursorSeparator)
-	return name
+// nameRange selects, for an audit, the first limit pools whose names have prefix and are not below cursor.
+type nameRange struct {
+	prefix, cursor string
+	limit          int
+}
+
+// poolList is the result of one scan.
+type poolList struct {
+	pools []protocol.PoolCounters // Sorted by name.
+	// nextCursor is the name of the first pool after the limit, or "".
+	nextCursor string
+	complete   bool
+	// isOverloaded is set, alone, if the scan was refused.
+	isOverloaded bool
 }
 
 // scanRange merges the sorted pages of several sources, and reads from each only as far as the limit requires. Each request has
@@ -30,7 +40,7 @@ func scanRange(sum *totals, requests []protocol.Request, limit int, isListed fun
 		// A sum is final once every source has passed its name.
 		var frontier string
 		for index, request := range requests {
-			if name := getCursorName(request.Query.Cursor); index == 0 || name < frontier {
+			if name := request.Query.Cursor; index == 0 || name < frontier {
 				frontier = name
 			}
 		}
@@ -48,13 +58,13 @@ func scanRange(sum *totals, requests []protocol.Request, limit int, isListed fun
 			list.pools, list.nextCursor = list.pools[:limit], list.pools[limit].Pool
 		}
 	}
-	list.readAt, list.complete = sum.readAt, sum.complete
+	list.complete = sum.complete
 	return list
 }
 
 // makeQuery returns the first query for sources that hold about one in sourceCount of the pools each, or more.
 func (names nameRange) makeQuery(sourceCount int) protocol.Query {
-	query := protocol.Query{Prefix: names.prefix, Cursor: names.cursor, PageSize: sitePageSize, SelectsBusiest: names.selectsBusiest}
+	query := protocol.Query{Prefix: names.prefix, Cursor: names.cursor, PageSize: sitePageSize}
 	if names.limit > 0 {
 		query.PageSize = min(names.limit/sourceCount+minScanPageSize, sitePageSize)
 	}
@@ -68,6 +78,6 @@ func (names nameRange) makeShardRequests(cluster *topology.Cluster, siteIndex in
 // makeSiteRange returns the range of the one page that query requests from a site.
 func makeSiteRange(query *protocol.Query) nameRange {
 	return nameRange{
-		prefix: query.Prefix, cursor: getCursorName(query.Cursor), limit: min(cmp.Or(query.PageSize, sitePageSize), sitePageSize), selectsBusiest: query.SelectsBusiest,
+		prefix: query.Prefix, cursor: query.Cursor, limit: min(cmp.Or(query.PageSize, sitePageSize), sitePageSize),
 	}
 }
