@@ -107,6 +107,22 @@ type Body struct {
 	Items     Items     `json:"items,omitzero"`
 	Name      string    `json:"name,omitzero"`
 	Open      bool      `json:"open,omitzero"`
+
+	UnverifiedExcess int64     `json:"unverified_excess,omitzero"`
+	AvailableAtSites MemberSum `json:"available_by_site,omitzero"`
+}
+
+// MemberSum is the sum of a JSON object's members. Unlike a map, it keeps Body comparable.
+type MemberSum int64
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (sum *MemberSum) UnmarshalJSON(text []byte) error {
+	var members map[string]int64
+	err := json.Unmarshal(text, &members)
+	for _, value := range members {
+		*sum += MemberSum(value)
+	}
+	return err
 }
 
 // ParseBody decodes a response body, or one line of an export. Equal members give results that are ==.
