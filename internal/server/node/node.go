@@ -55,7 +55,6 @@ type Node struct {
 	aggregator *poolview.Aggregator
 	inbox      inbox
 	stopped    chan struct{}
-	refusals   refusalPacer
 	surveys    singleflight.Group
 	querySlots chan struct{}
 	lastStatus atomic.Pointer[protocol.NodeStatus]

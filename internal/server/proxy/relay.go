@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
+	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
@@ -113,6 +114,9 @@ func (relay *relay) admitCaller(exchange *httpapi.Exchange, route *httpapi.Route
 	case originErr != nil && !route.IsHealthCheck():
 		relay.Reject(exchange, httpapi.ProblemForbidden, originErr.Error())
 	case route.IsHealthCheck() || route.Pattern == "/metrics":
+		if !relay.WaitForAdmission(exchange, admission.ClassControl) {
+			break
+		}
 		httpapi.DiscardBody(exchange.GetRequestCtx()) // The adaptor would buffer a body of any size.
 		exchange.GetRequestCtx().Request.ResetBody()
 		relay.handleMonitor(exchange.GetRequestCtx())
@@ -136,7 +140,7 @@ func (relay *relay) forwardRequest(exchange *httpapi.Exchange, route *httpapi.Ro
 		return false
 	}
 	defer exchange.RunAfterResponse(upstream.ReleaseReference)
-	if !relay.ReadBody(exchange) {
+	if !relay.AdmitRequest(exchange, route) {
 		return false
 	}
 	switch {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
@@ -24,6 +26,8 @@ type Backend struct {
 	Respond func(protocol.Request) protocol.Response
 	// Observe, unless it is nil, precedes Respond for a request from a stream.
 	Observe func(submission *protocol.Submission, index int)
+	// ShedClass, unless it is nil, is the most urgent class for which the backend has no room.
+	ShedClass atomic.Pointer[admission.Class]
 	// IsFull makes the backend overloaded.
 	IsFull       atomic.Bool
 	StallNotices chan topology.NodeID
@@ -180,11 +184,16 @@ func (backend *Backend) GetStallNotices() <-chan topology.NodeID { return backen
 // IsReady returns true.
 func (*Backend) IsReady() bool { return true }
 
-// AdmitRequest returns true unless IsFull is set.
-func (backend *Backend) AdmitRequest() bool { return !backend.IsOverloaded() }
+// GetRoom returns 0 if IsFull is set, or if ShedClass is at most class.
+func (backend *Backend) GetRoom(class admission.Class) int {
+	if shedClass := backend.ShedClass.Load(); backend.IsFull.Load() || shedClass != nil && *shedClass <= class {
+		return 0
+	}
+	return math.MaxInt
+}
 
-// IsOverloaded returns IsFull.
-func (backend *Backend) IsOverloaded() bool { return backend.IsFull.Load() }
+// GetStreamRoom is GetRoom.
+func (backend *Backend) GetStreamRoom(class admission.Class) int { return backend.GetRoom(class) }
 
 // GetNodeID returns backend.Node.
 func (backend *Backend) GetNodeID() topology.NodeID { return backend.Node }
