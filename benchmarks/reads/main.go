@@ -75,12 +75,13 @@ func runBenchmark(ctx context.Context) (err error) {
 	if err := proxy.Start(); err != nil {
 		return err
 	}
+	lowRate := max(*readRate/100, len(load.nodes)) // Every node must load its table.
 	for _, current := range []phase{
 		{"warm-up", load.nodes, *readRate / 10, load.checkHealth},
 		{"no reads", load.nodes, 0, nil},
 		{"health", load.nodes, *readRate, load.checkHealth},
-		{"cold reads", load.nodes, *readRate / 100, load.readStatus},
-		{"few reads", load.nodes, *readRate / 100, load.readStatus},
+		{"cold reads", load.nodes, lowRate, load.readStatus},
+		{"few reads", load.nodes, lowRate, load.readStatus},
 		{"reads", load.nodes, *readRate, load.readStatus},
 		{"cold proxy", []string{proxyAddress}, *readRate / 100, load.readStatus},
 		{"proxy", []string{proxyAddress}, *readRate / 2, load.readStatus},

@@ -23,6 +23,8 @@ const (
 	statusResolution = 50 * time.Millisecond
 	// A read that arrives while maxPendingReads are in progress counts as unanswered.
 	maxPendingReads = 50_000
+	// These bound the doubling delay of a read that has found no connection.
+	minConnectionDelay, maxConnectionDelay = 20 * time.Millisecond, 2 * time.Second
 )
 
 // ReadMeasurements describes the availability reads. A read is sent once, and a failed one has an infinite wait.
@@ -104,7 +106,13 @@ func (driver *httpDriver) readPool(ctx context.Context, try try, name string) (p
 	defer fasthttp.ReleaseRequest(request)
 	defer fasthttp.ReleaseResponse(response)
 	request.Header.SetRequestURI("/v1/pools/" + name)
-	if classifyExchange(response, driver.exchange(ctx, try, request, response)) != "" {
+	reason := classifyExchange(response, driver.exchange(ctx, try, request, response))
+	// A busy generator can lack a connection, which is no failure of the cluster.
+	for delay := minConnectionDelay; reason == reasonNotSent && delay <= maxConnectionDelay && ctx.Err() == nil; delay *= 2 {
+		time.Sleep(delay)
+		reason = classifyExchange(response, driver.exchange(ctx, try, request, response))
+	}
+	if reason != "" {
 		return pool, 0
 	}
 	if json.Unmarshal(response.Body(), &pool) != nil {
