@@ -49,9 +49,9 @@ linters:
         raft:
           files:
             - "$all"
-            - "!**/internal/replication/**"
+            - "!**/internal/replication/raftnode/**"
           deny:
-            - { pkg: go.etcd.io/raft, desc: only replication uses the Raft library }
+            - { pkg: go.etcd.io/raft, desc: only raftnode uses the Raft library }
         base:
           files:
             - "**/internal/base/**"

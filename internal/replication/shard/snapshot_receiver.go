@@ -6,8 +6,9 @@ import (
 	"math"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
@@ -39,7 +40,7 @@ const (
 // The record log is append-only and identical on all replicas, so fetched records stay valid if the
 // leader changes or the transfer is abandoned.
 type download struct {
-	leader     memberID
+	leader     group.MemberID
 	leaderTerm uint64
 	// requestedAt and nextRequestAt are ReplicaManager.clock values.
 	requestedAt, nextRequestAt time.Duration
@@ -67,9 +68,9 @@ type decodedImage struct {
 	recordChecksum uint32
 }
 
-func (r *replica) acceptSnapshotOffer(leader memberID, term uint64) {
+func (r *replica) acceptSnapshotOffer(leader group.MemberID, term uint64) {
 	if r.download == nil {
-		r.logger.Info("fetching a snapshot", "from", r.manager.getName(leader.getNode()), "last", r.log.getLast().Index)
+		r.logger.Info("fetching a snapshot", "from", r.manager.getName(leader.GetNode()), "last", r.raft.GetLast().Index)
 		r.download = &download{leader: leader, leaderTerm: term}
 	} else if r.download.leaderTerm != term { // A chunk that was too large may have caused the election.
 		r.download = &download{leader: leader, leaderTerm: term, sizeShift: r.download.sizeShift}
@@ -185,7 +186,7 @@ func (r *replica) syncDownload(d *download) {
 	chunkCount := d.unsyncedChunks
 	r.state.records.Sync(func(err error) {
 		// The store of a retired replica may have been closed under the sync.
-		if r.phase < phaseRetiring && !r.manager.setError(r.manager.wrapShardError(r.shard, err)) {
+		if r.recovery.Phase < recovery.PhaseRetiring && !r.manager.setError(r.manager.wrapShardError(r.shard, err)) {
 			d.isSyncing = false
 			d.unsyncedChunks -= chunkCount
 			r.syncDownload(d)
@@ -239,8 +240,8 @@ func decodeImagePart(data []byte, leaderTerm uint64) (part *image, rowCount int6
 	if _, err := part.UnmarshalMsg(data); err != nil {
 		return nil, 0, err
 	}
-	if !part.Membership.isValid() || part.DigestedBytes < 0 || part.RecordLength < part.DigestedBytes ||
-		part.Applied.Term == 0 || part.Applied.Term > leaderTerm || part.Applied.Index > maxCounter {
+	if !part.Membership.IsValid() || part.DigestedBytes < 0 || part.RecordLength < part.DigestedBytes ||
+		part.Applied.Term == 0 || part.Applied.Term > leaderTerm || part.Applied.Index > group.MaxCounter {
 		return nil, 0, fmt.Errorf("applied=%+v, recordLength=%d, digestedBytes=%d or membership=%+v is invalid in leaderTerm=%d",
 			part.Applied, part.RecordLength, part.DigestedBytes, part.Membership, leaderTerm)
 	}
@@ -264,7 +265,7 @@ func joinImageParts(parts []*image, rankRow rowtable.RankFunc) (*decodedImage, e
 func (r *replica) installImage() error {
 	d := r.download
 	restored := d.image.state
-	if r.hasPosition(restored.applied) {
+	if r.raft.HasPosition(restored.applied) {
 		r.download = nil // The leader repeats its offer if a snapshot is still needed.
 		return nil
 	}
@@ -282,24 +283,23 @@ func (r *replica) installImage() error {
 	saved := r.captureCheckpoint(applied, nil)
 	saved.Log.HardState.Commit = restored.applied.Index
 	r.writeCheckpoint(saved, rows, func() {
-		if r.phase > phaseActive {
+		if r.recovery.Phase > recovery.PhaseActive {
 			return
 		}
 		r.logger.Info("installed a snapshot", "index", restored.applied.Index)
 		r.manager.counters.SnapshotsInstalled++
-		r.state, r.log, r.download = restored, entryLog{compacted: restored.applied}, nil
-		r.hardState.Commit = restored.applied.Index
+		r.state, r.download = restored, nil
+		r.raft.InstallSnapshot(restored.applied)
 		r.learnMembership(restored.membership)
 		r.readIncarnation()
 		r.writeLogRecord(nil) // A disk from before the install must not match the next watermark.
-		if r.phase == phasePolling {
+		if r.recovery.Phase == recovery.PhasePolling {
 			return
 		}
-		r.restartRaft()
 		r.checkCaughtUp()
 		// Acknowledges the image without waiting for the next offer.
-		repeatedOffer := raftMessage{Type: raftpb.MsgApp, Term: d.leaderTerm, Index: restored.applied.Index, LogTerm: restored.applied.Term}
-		r.stepRaft(repeatedOffer.decode(d.leader, r.id))
+		repeatedOffer := raftMessage{Type: raftnode.Append, Term: d.leaderTerm, Index: restored.applied.Index, LogTerm: restored.applied.Term}
+		r.stepRaft(d.leader, &repeatedOffer)
 	})
 	return nil
 }

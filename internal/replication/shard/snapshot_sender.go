@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
@@ -43,11 +44,11 @@ func (s *supervisor) expireUpload() {
 	}
 }
 
-func (s *supervisor) serveChunk(to memberID, request *chunkRequest) error {
-	if request.Offset < 0 || !s.replica.state.membership.hasMember(to) {
+func (s *supervisor) serveChunk(to group.MemberID, request *chunkRequest) error {
+	if request.Offset < 0 || !s.replica.state.membership.HasMember(to) {
 		return nil
 	}
-	chunkBytes, isUrgent := s.replica.manager.config.Tuning.ChunkBytes, !s.replica.state.membership.hasQuorum(s.canAcknowledge)
+	chunkBytes, isUrgent := s.replica.manager.config.Tuning.ChunkBytes, !s.replica.state.membership.HasQuorum(s.canAcknowledge)
 	if isUrgent {
 		chunkBytes = urgentChunkFactor * chunkBytes << -max(min(request.SizeShift, 0), getMinSizeShift(chunkBytes))
 	}
@@ -74,8 +75,8 @@ func (s *supervisor) serveChunk(to memberID, request *chunkRequest) error {
 }
 
 // canAcknowledge reports whether a member is responsive and needs no snapshot.
-func (s *supervisor) canAcknowledge(id memberID) bool {
-	return id == s.replica.id || (s.isResponsive(id) && s.getFollower(id).match >= s.replica.log.compacted.Index)
+func (s *supervisor) canAcknowledge(id group.MemberID) bool {
+	return id == s.replica.id || (s.isResponsive(id) && s.getFollower(id).match >= s.replica.raft.GetCompacted().Index)
 }
 
 func (s *supervisor) readRecordChunk(request *chunkRequest, chunkBytes int, sendChunk func(*chunk)) {
@@ -98,7 +99,7 @@ func (s *supervisor) readRecordChunk(request *chunkRequest, chunkBytes int, send
 func (s *supervisor) readImageChunk(request *chunkRequest, chunkBytes int) (*chunk, error) {
 	r := s.replica
 	// An image that the log no longer continues is finished only for a follower that has begun it.
-	if s.upload == nil || (s.upload.index < r.log.compacted.Index && s.upload.index != request.ImageIndex) {
+	if s.upload == nil || (s.upload.index < r.raft.GetCompacted().Index && s.upload.index != request.ImageIndex) {
 		captured, rows, err := r.state.captureImage()
 		if err != nil {
 			return nil, err

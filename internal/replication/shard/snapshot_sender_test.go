@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
@@ -40,7 +41,7 @@ func TestLeaderRetainsALogInProportionToItsRows(t *testing.T) {
 	s.waitUntil(5*time.Second, "node 2 has the image", func() bool { return follower.manager.findReplica(0).download.image != nil })
 	imageIndex, fixedLimit := follower.manager.findReplica(0).download.imageIndex, retainedLogFactor*testTuning.LogCacheBytes
 	s.waitUntil(time.Minute, "the entries after the image exceed the fixed limit", func() bool {
-		return leader.manager.findReplica(0).state.applied.Index > imageIndex+uint64(fixedLimit/entryOverhead)
+		return leader.manager.findReplica(0).state.applied.Index > imageIndex+uint64(fixedLimit/raftnode.EntryOverhead)
 	})
 	snapshotCount := follower.manager.GetCounters().SnapshotsInstalled
 	checkpointer.isWriting = false
@@ -97,7 +98,7 @@ func TestBrieflyStoppedFollowerNeedsNoSnapshot(t *testing.T) {
 	stopped.kill()
 	s.runFor(time.Second)
 	for _, shard := range s.cluster.ListShards() {
-		if size := s.findLeader(shard).manager.findReplica(shard).log.size; size <= 4*testTuning.LogCacheBytes {
+		if size := s.findLeader(shard).manager.findReplica(shard).raft.GetLogSize(); size <= 4*testTuning.LogCacheBytes {
 			t.Errorf("shard=%d has logSize=%d, expected several times the cache", shard, size)
 		}
 	}
@@ -114,11 +115,11 @@ func TestLeaderDropsTheLogOfAFollowerThatStaysDown(t *testing.T) {
 	r := s.nodes[0].manager.findReplica(0)
 	for range 1500 {
 		s.runFor(10 * time.Millisecond)
-		if limit := (retainedLogFactor + 2) * testTuning.LogCacheBytes; r.log.size > limit {
-			t.Fatalf("logSize=%d exceeds limit=%d", r.log.size, limit)
+		if limit := (retainedLogFactor + 2) * testTuning.LogCacheBytes; r.raft.GetLogSize() > limit {
+			t.Fatalf("logSize=%d exceeds limit=%d", r.raft.GetLogSize(), limit)
 		}
 	}
-	if size := r.log.size; size > 2*testTuning.LogCacheBytes {
+	if size := r.raft.GetLogSize(); size > 2*testTuning.LogCacheBytes {
 		t.Errorf("logSize=%d, expected about LogCacheBytes=%d", size, testTuning.LogCacheBytes)
 	}
 }
