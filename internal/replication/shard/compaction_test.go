@@ -173,7 +173,7 @@ func TestCompactionKeepsHistoriesDistinct(t *testing.T) {
 	leader.restartWith(leader.fs)
 	r := leader.manager.findReplica(0)
 	for _, point := range points {
-		fork := recovery.CommitPoint{point.Position, recovery.RecordPrefix{Length: point.Records.Length - 50, Checksum: 1}}
+		fork := recovery.CommitPoint{Position: point.Position, Records: recovery.RecordPrefix{Length: point.Records.Length - 50, Checksum: 1}}
 		if r.readRecordPrefix(fork.Records.Length).IsKnown() {
 			t.Fatalf("length=%d is not inside a gap", fork.Records.Length)
 		}

@@ -119,7 +119,7 @@ func TestHistoriesAreComparedByTheirRecords(t *testing.T) {
 		{applied - 1, recovery.RecordPrefix{Length: shorter.Length, Checksum: ^shorter.Checksum}, relationConflicting},
 		{applied + 1, recovery.RecordPrefix{Length: length, Checksum: ^equal.Checksum}, relationConflicting},
 	} {
-		if actual := r.compareHistory(recovery.CommitPoint{group.Position{Term: 2, Index: test.index}, test.records}); actual != test.expected {
+		if actual := r.compareHistory(recovery.CommitPoint{Position: group.Position{Term: 2, Index: test.index}, Records: test.records}); actual != test.expected {
 			t.Errorf("test=%+v: relation=%d", test, actual)
 		}
 	}

@@ -119,7 +119,7 @@ func (m *ReplicaManager) replaceWitnessRecord(record witnessRecord) {
 
 func (m *ReplicaManager) serveWitnessRequest(from topology.NodeID, shard topology.ShardID, request *witnessMessage) {
 	known, isReport := m.witness.getEvidence(shard), request.Evidence.Committed.Index > 0
-	isChecked := known.Committed.Index == 0 || known.GetPoint() == recovery.CommitPoint{request.Checked, request.CheckedRecords}
+	isChecked := known.Committed.Index == 0 || known.GetPoint() == recovery.CommitPoint{Position: request.Checked, Records: request.CheckedRecords}
 	if failpoint.IsEnabled("unchecked_record_replaced") {
 		isChecked = true
 	}
