@@ -44,6 +44,26 @@ Single runs of `benchmarks/surge` at three times the capacity, with data in memo
 restarted node almost none. Under the new budget the opposite happened: 256 connections fill less than half of a pass, so handshakes took 62% of the CPU.
 When one of four nodes was killed at 75% load, the next three seconds had 13, 21 and 60% of the capacity †. With one handshake per pass they had 31, 92 and 95% †.
 
+## Result
+
+[The figures](../docs/performance.md#overload-with-many-connections) reach 85% goodput in 15 of 18 runs. **The longest wait of 1.5 s in a failover was missed** in five of six runs.
+All failed tries but 256 were dials. The probable cause: the election delays responses, each new call therefore dials, and a handshake queues for longer than the timeout
+while open connections become free again. One earlier pair, with one handshake per pass and a TLS backlog of 256, had 1.6 s for the kill and 2.3 s for the pause, at a lower capacity.
+Two per pass and 1,024 were meant to improve that, and may have worsened it. The two settings have not been run alternately.
+Another pair, during which the host withheld a third of the CPU time, had 8 and 12% goodput, and was slow before the fault.
+
+One surge of 36 s over plain HTTP kept 118%. With holds, confirms and reads, one run of an intermediate build gave `503` to no confirm, 709 orders and 50,463 reads.
+
+| `onsale-15`, three alternating runs | Before | After |
+| --- | --- | --- |
+| Ordinary p50, ms | 3.50, 3.47, 3.49 | 3.47, 3.36, 3.60 |
+| Ordinary p99, ms | 6.50, 6.53, 6.72 | 6.91, 6.69, 6.88 |
+| The worst second's p99, ms | 10.0, 9.2, 10.4 | 17.2, 12.9, 12.1 |
+| Refusals' p99, ms | 8.0, 8.1, 8.4 | 10.4, 9.0, 9.9 |
+| CPU per response, µs | 932, 900, 916 | 915, 915, 933 |
+
+**Open:** the p99 is 5% higher. The difference is in the seconds 12 to 14, which hold the worst second of both builds, and its cause was not found.
+
 ## Limits
 
 - **A caller without a connection gets no `503`.** Its dial times out, or its connection is closed unread. 12,000 handshakes are about 5 s of a core.
