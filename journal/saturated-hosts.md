@@ -90,3 +90,6 @@ the last copy by that age, and by the sender's own. An age under 25 ms counts as
 
 The test runs at 0.07 cores again, with its original limit. What remains is one request for an estimate per waiting request, and existence queries while a
 broker is suspected.
+
+**That margin was too small.** Once brokers stopped [dropping lease requests](placement.md), their responses added 0.6 messages. After unrelated changes had shifted the schedules, seeds 1 to 6
+cost 10.2, 6.8, 7.5, 8.5, 6.6 and 6.6, against a limit of 7.9. Most of the difference is pool notices inside a site, from 0.4 to 2.9 per response.
