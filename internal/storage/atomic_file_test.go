@@ -53,10 +53,15 @@ func TestAtomicFileDetectsEveryBitFlip(t *testing.T) {
 }
 
 func TestUnknownVersionIsNotCorruption(t *testing.T) {
-	fs := disk.NewMemoryFS()
+	fs, executor := disk.NewMemoryFS(), &disk.QueueExecutor{}
 	storagetest.WriteFile(t, fs, "state", EncodeFileHeader(AtomicFileMagic, FormatVersion+1))
-	if _, err := ReadAtomicFile(fs, "state"); !errors.Is(err, ErrUnsupportedVersion) || errors.Is(err, ErrCorrupt) {
-		t.Errorf("error=%v, expected only ErrUnsupportedVersion", err)
+	storagetest.WriteFile(t, fs, formatSegmentName(1), EncodeFileHeader(WALMagic, FormatVersion+1))
+	_, fileErr := ReadAtomicFile(fs, "state")
+	_, _, walErr := OpenWAL(fs, executor, WALOptions{KeepValidPrefix: true}, nil)
+	for _, err := range []error{fileErr, walErr} {
+		if !errors.Is(err, ErrUnsupportedVersion) || errors.Is(err, ErrCorrupt) {
+			t.Errorf("error=%v, expected only ErrUnsupportedVersion", err)
+		}
 	}
 }
 

@@ -189,8 +189,7 @@ func returnUnits(pool *pool, request *protocol.Request, record *ledger.Record, u
 	if request.Operation == protocol.OperationCancel {
 		record.HasCancelResult, record.IsCancelled = true, true
 	}
-	itemPool, _, _ := record.SelectReleasedItem(request)
-	pool.rights.Account.Release(request.ID, record, units, ledger.ReturnEventTypes[request.Operation], ledger.GetReleaseID(request.ReleaseID, itemPool))
+	pool.rights.Account.Release(request.ID, record, units, ledger.ReturnEventTypes[request.Operation], request.ReleaseID)
 }
 
 // completeReturn responds to a release, cancel or expiry that has returned all its units.

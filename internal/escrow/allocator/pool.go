@@ -46,8 +46,7 @@ type pool struct {
 	// saleAnnouncement is this leader's latest one, or nil.
 	saleAnnouncement *saleAnnouncement
 
-	// isRateTracked is set if a page of changes will have the pool even without a further attempt.
-	isRateTracked    bool
+	isActive         bool
 	isTouched        bool
 	isAwaitingCommit bool
 	wakeAt           time.Duration

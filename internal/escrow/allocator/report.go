@@ -20,11 +20,8 @@ const (
 // reporter serves the pages of reads that span shards.
 type reporter struct {
 	*leader
-	// epoch is that of protocol.ChangePosition, or 0 before the first read of changes.
-	epoch uint64
-	// decayingPools count as changed at nextDecayAt.
-	decayingPools []string
-	nextDecayAt   time.Duration
+	// activePools includes every pool that has had a recent attempt.
+	activePools []*pool
 }
 
 func (reporter *reporter) executeReadPools(current *call) {
@@ -38,7 +35,9 @@ func (reporter *reporter) executeReadPools(current *call) {
 			report.Incomplete = true
 		}
 	}
-	if len(query.Pools) == 0 {
+	if query.SelectsBusiest {
+		accounts = reporter.listBusiestAccounts(query.Cursor)
+	} else if len(query.Pools) == 0 {
 		for account := range reporter.ledger.RangePools(max(query.Cursor, query.Prefix)) {
 			if !strings.HasPrefix(account.Name, query.Prefix) {
 				break
@@ -60,9 +59,9 @@ func (reporter *reporter) executeReadPools(current *call) {
 func (reporter *reporter) describePool(account *ledger.Pool, includeLinks bool) protocol.PoolCounters {
 	now, counters := reporter.now.Monotonic, account.GetCounters(includeLinks)
 	counters.KnownLimit = account.DescribeLimit(reporter.shard)
-	counters.HasRecentCredit = reporter.isRecent(max(account.CreditedAt, reporter.termStartedAt))
+	counters.HasRecentCredit = now-max(account.CreditedAt, reporter.termStartedAt) < protocol.RecentCreditInterval
 	counters.HadDetachedHandoff = counters.HasDetachedHandoff ||
-		account.GetRow().DetachedCount > 0 && reporter.isRecent(max(account.SettledAt, reporter.termStartedAt))
+		account.GetRow().DetachedCount > 0 && now-max(account.SettledAt, reporter.termStartedAt) < protocol.RecentCreditInterval
 	if pool := reporter.pools.byName[account.Name]; pool != nil {
 		counters.AttemptRate = float32(pool.rights.GetAttemptRate(now))
 	}

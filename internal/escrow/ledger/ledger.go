@@ -47,7 +47,6 @@ type Ledger struct {
 	// oldestPurge caches the value of the first retention row, or is "".
 	oldestPurge  string
 	dirtyPools   []*Pool
-	changes      poolChanges
 	dirtyCartIDs []string
 	buffer       []byte
 	recordBuffer []byte
@@ -125,7 +124,6 @@ func (ledger *Ledger) Flush() {
 			link.isDirty = false
 		}
 		pool.dirtyLinks, pool.isDirty = pool.dirtyLinks[:0], false
-		ledger.RecordChange(pool.Name)
 	}
 	ledger.dirtyPools = ledger.dirtyPools[:0]
 	ledger.flushCartReleases()

@@ -35,7 +35,6 @@ func (pool *Pool) putSaleRow(row saleRow) {
 	if row.sale != previous {
 		pool.saveSaleRecord()
 	}
-	pool.ledger.RecordChange(pool.Name)
 	value, _ := row.sale.MarshalMsg(msgp.AppendBool(nil, row.isAnnouncing)) // Fails only for types that a Sale does not contain.
 	pool.ledger.store.PutRow(saleRowPrefix+pool.Name, value)
 }
@@ -99,7 +98,7 @@ func (pool *Pool) FindSaleCall(id string) (call protocol.SaleCall, found bool) {
 // AddSaleCall stamps a call with a new id, later than every call that this shard knows.
 func (pool *Pool) AddSaleCall(id string, call protocol.SaleCall, wallMillis int64, shard topology.ShardID) {
 	sale := pool.cloneSale()
-	call.ID, call.IDHash, call.TimeMillis, call.Shard = id, hashSaleCallID(id), wallMillis, shard
+	call.IDHash, call.TimeMillis, call.Shard = hashSaleCallID(id), wallMillis, shard
 	if len(sale.Calls) > 0 {
 		call.TimeMillis = max(wallMillis, sale.Calls[len(sale.Calls)-1].TimeMillis+1)
 	}
@@ -107,7 +106,6 @@ func (pool *Pool) AddSaleCall(id string, call protocol.SaleCall, wallMillis int6
 		call.TimeMillis = wallMillis
 	}
 	sale.Calls = append(sale.Calls, call)
-	sale.DropSupersededIDs()
 	pool.putSaleRow(saleRow{true, sale})
 }
 
@@ -141,7 +139,6 @@ func (pool *Pool) MergeSale(other *protocol.Sale) {
 		isRepeat, isKept[call.IDHash] = isKept[call.IDHash], true
 		return isRepeat
 	})
-	merged.DropSupersededIDs()
 	if own := pool.saleRow.sale; own == nil || own.OpensAtMillis != merged.OpensAtMillis || !slices.EqualFunc(own.Calls, merged.Calls, protocol.AreSaleCallsEqual) {
 		pool.putSaleRow(saleRow{pool.saleRow.isAnnouncing, merged})
 	}

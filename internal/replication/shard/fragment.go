@@ -3,8 +3,7 @@ package shard
 import (
 	"slices"
 
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 //go:generate go tool msgp -file fragment.go -io=false -tests=false -unexported
@@ -25,21 +24,21 @@ type fragment struct {
 }
 
 type fragmentRequest struct {
-	Entry  group.Position
+	Entry  position
 	Offset uint64
 }
 
 // partialEntry is the start of an entry's data at a follower.
 type partialEntry struct {
-	sender   group.MemberID
-	position group.Position
+	sender   memberID
+	position position
 	data     []byte
 }
 
 // limitAppend ends an append before its first oversized entry. If it starts with one, the result is its first fragment.
 func (r *replica) limitAppend(message *raftMessage) {
 	maxSize := maxWholeEntryChunks * r.manager.config.Tuning.ChunkBytes
-	switch index := slices.IndexFunc(message.Entries, func(e raftnode.Entry) bool { return len(e.Data) > maxSize }); {
+	switch index := slices.IndexFunc(message.Entries, func(e entry) bool { return len(e.Data) > maxSize }); {
 	case index > 0:
 		message.Entries = message.Entries[:index]
 	case index == 0:
@@ -56,14 +55,14 @@ func (r *replica) replaceEntriesWithFragment(message *raftMessage, offset uint64
 }
 
 // serveFragment bypasses the Raft library, which is safe because a leader may send any part of its log at any time.
-func (r *replica) serveFragment(to group.MemberID, request *fragmentRequest) {
+func (r *replica) serveFragment(to memberID, request *fragmentRequest) {
 	index := request.Entry.Index
-	if index <= r.raft.GetCompacted().Index || index > r.raft.GetLast().Index || r.raft.GetTermAt(index) != request.Entry.Term {
+	if index <= r.log.compacted.Index || index > r.log.getLast().Index || r.log.getTerm(index) != request.Entry.Term {
 		return
 	}
 	message := &raftMessage{
-		Type: raftnode.Append, Term: r.raft.GetTerm(), Index: index - 1, LogTerm: r.raft.GetTermAt(index - 1), Commit: r.raft.GetCommit(),
-		Entries: []raftnode.Entry{r.raft.GetEntry(index)},
+		Type: raftpb.MsgApp, Term: r.hardState.Term, Index: index - 1, LogTerm: r.log.getTerm(index - 1), Commit: r.hardState.Commit,
+		Entries: encodeEntries(r.log.getEntriesAfter(index - 1)[:1]),
 	}
 	r.replaceEntriesWithFragment(message, request.Offset)
 	r.sendEnvelope(&envelope{To: to, Raft: message})
@@ -71,21 +70,21 @@ func (r *replica) serveFragment(to group.MemberID, request *fragmentRequest) {
 
 // assembleAppend reports whether message is ready for Raft. It rewrites one with a fragment as an ordinary append, or
 // keeps the fragment and asks for the next.
-func (r *replica) assembleAppend(from group.MemberID, message *raftMessage) bool {
-	if r.partial.position.Index <= r.raft.GetCommit() {
+func (r *replica) assembleAppend(from memberID, message *raftMessage) bool {
+	if r.partial.position.Index <= r.hardState.Commit {
 		r.partial = partialEntry{}
 	}
 	if message.Fragment == nil {
 		return true
 	}
-	if message.Type != raftnode.Append || len(message.Entries) != 1 {
+	if message.Type != raftpb.MsgApp || len(message.Entries) != 1 {
 		return false
 	}
 	switch at := message.Entries[0].Position; {
-	case r.raft.HasPosition(at): // The acknowledgement needs no data.
+	case r.hasPosition(at): // The acknowledgement needs no data.
 		message.Index, message.LogTerm, message.Entries = at.Index, at.Term, nil
 		return true
-	case message.Term < r.raft.GetTerm() || !r.raft.HasPosition(group.Position{Term: message.LogTerm, Index: message.Index}): // Nor does the rejection.
+	case message.Term < r.hardState.Term || !r.hasPosition(position{Term: message.LogTerm, Index: message.Index}): // Nor does the rejection.
 		message.Entries = nil
 		return true
 	}
@@ -93,7 +92,7 @@ func (r *replica) assembleAppend(from group.MemberID, message *raftMessage) bool
 }
 
 // addFragment reports whether received was the last fragment of assembled, whose data it then sets.
-func (r *replica) addFragment(from group.MemberID, assembled *raftnode.Entry, received *fragment) bool {
+func (r *replica) addFragment(from memberID, assembled *entry, received *fragment) bool {
 	if r.partial.sender != from || r.partial.position != assembled.Position {
 		r.partial = partialEntry{sender: from, position: assembled.Position}
 	}
@@ -107,5 +106,5 @@ func (r *replica) addFragment(from group.MemberID, assembled *raftnode.Entry, re
 		return false
 	}
 	assembled.Data, r.partial = r.partial.data, partialEntry{}
-	return assembled.Validate(validateBatch) == nil
+	return assembled.validateData() == nil
 }

@@ -30,7 +30,7 @@ func startDownloadingSite(t testing.TB, seed uint64, record func(*envelope)) *te
 
 // disableChecks leaves panics as the only failure: a well-formed but false message can violate the model.
 func (s *testSite) disableChecks() {
-	s.isDropped, s.model.t = nil, nonFailingTB{s.t}
+	s.isDropped, s.model.t = nil, silentTB{s.t}
 	for _, shard := range s.model.shards {
 		shard.t = s.model.t
 	}
@@ -87,15 +87,15 @@ func describeKind(sent *envelope) string {
 		return "chunk request"
 	case sent.Witness != nil:
 		return fmt.Sprint("witness, isResponse=", sent.Witness.IsResponse)
-	case sent.PollResponse != nil:
-		return "poll response"
+	case sent.PollAnswer != nil:
+		return "poll answer"
 	}
 	return "poll request"
 }
 
-type nonFailingTB struct{ testing.TB }
+type silentTB struct{ testing.TB }
 
-func (nonFailingTB) Fatalf(string, ...any) {}
+func (silentTB) Fatalf(string, ...any) {}
 
 func FuzzRestoreState(f *testing.F) {
 	f.Add(appendOperation(appendOperation(nil, operationPutRow, "key", []byte("value")), operationPutRecord, "id", nil))

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/replication/group"
-	"github.com/escrowd/escrowd/internal/replication/raftnode"
-	"github.com/escrowd/escrowd/internal/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/escrowd/escrowd/internal/storage"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 
 // sharedLog is the node's WAL. Offsets count the record bytes appended since the ReplicaManager was created.
 type sharedLog struct {
-	wal                  *wal.WAL
+	wal                  *storage.WAL
 	appendedOffset       int
 	flushedOffset        int
 	durableOffset        int
@@ -104,7 +104,7 @@ func (m *ReplicaManager) measureFlush() {
 	if m.log.hasProgressed {
 		duration := m.clock - m.log.progressTime
 		m.log.flushDuration, m.log.sustainedFlushDuration = duration, min(duration, m.log.flushDuration)
-		m.log.pacer.recordLatency(duration / wal.WritesPerFlush)
+		m.log.pacer.recordLatency(duration / storage.WritesPerFlush)
 		m.log.progressTime, m.log.hasProgressed = m.clock, false
 	}
 }
@@ -122,13 +122,12 @@ func (l *sharedLog) appendRecord(record *logRecord) int {
 }
 
 // writeLogRecord appends the replica's hard state and entries to the WAL.
-func (r *replica) writeLogRecord(entries []raftnode.Entry) {
+func (r *replica) writeLogRecord(entries []*raftpb.Entry) {
 	r.sequence++
-	record := logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.raft.GetHardState(), Entries: entries}
+	record := logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(entries)}
 	if r.hasUnsavedMembers {
-		record.Runs, record.Newest, r.hasUnsavedMembers = r.recovery.Runs, &r.recovery.Newest, false
-		record.IsUnwitnessed, record.WitnessedNodeCount, record.DiskRunID = r.recovery.IsUnwitnessed, r.recovery.WitnessedNodeCount, r.recovery.DiskRunID
-		record.HasJoinedCreation = r.recovery.HasJoinedCreation
+		record.Runs, record.Newest, r.hasUnsavedMembers = r.runs, &r.newest, false
+		record.IsUnwitnessed, record.WitnessedNodeCount, record.DiskRunID = r.recovery.isUnwitnessed, r.recovery.witnessedNodeCount, r.recovery.diskRunID
 	}
 	r.writtenOffset = r.manager.log.appendRecord(&record)
 	r.deferWatermark()
@@ -140,8 +139,7 @@ func (r *replica) isLogDurable() bool { return r.writtenOffset <= r.manager.log.
 // to offset.
 type deferredOutput struct {
 	offset    int
-	to        group.MemberID
-	message   *raftMessage
+	message   *raftpb.Message
 	envelope  *envelope
 	watermark watermark
 }
@@ -161,13 +159,13 @@ func (r *replica) releaseDurableOutputs() {
 			r.sendEnvelope(output.envelope)
 		case output.message == nil:
 			r.storeWatermark(output.watermark)
-		case output.to != r.id:
-			r.sendRaftMessage(output.to, output.message)
+		case memberID(output.message.GetTo()) != r.id:
+			r.sendRaftMessage(output.message)
 			r.recordSentMessage(output.message)
-		case r.supervisor != nil && output.message.Type == raftnode.AppendResponse:
+		case r.supervisor != nil && output.message.GetType() == raftpb.MsgAppResp:
 			r.supervisor.acknowledgeOwnWrite(output.message)
 		default:
-			r.stepRaft(r.id, output.message)
+			r.stepRaft(output.message)
 		}
 	}
 }

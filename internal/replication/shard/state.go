@@ -1,15 +1,14 @@
 package shard
 
 import (
-	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
 // state is the result of applying a replica's committed entries.
 type state struct {
-	applied    group.Position
-	membership group.Membership
+	applied    position
+	membership membership
 	rows       rowTable
 	records    *recordlog.Store
 	// recordLength is the length of the record log as of applied. The store is longer if a snapshot

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/eventfeed"
 )
@@ -39,11 +37,7 @@ func (server *Server) handleEvents(exchange *Exchange) {
 	cluster := server.backend.GetCluster()
 	siteName := cluster.Sites[query.SiteIndex].Name
 	if err != nil {
-		problem := problemInvalidRequest
-		if errors.Is(err, eventfeed.ErrEndUnknown) {
-			problem = refusals[protocol.CodeHomeUnreachable].problem
-		}
-		server.Reject(exchange, problem, fmt.Sprintf("cursor=%.*q with site=%s: %v", maxExcerptLength, query.Cursor, siteName, err))
+		server.Reject(exchange, problemInvalidRequest, fmt.Sprintf("cursor=%.*q with site=%s: %v", maxExcerptLength, query.Cursor, siteName, err))
 		return
 	}
 	document := api.EventPage{Events: make([]api.Event, len(page.Events)), NextCursor: page.NextCursor, Complete: page.Complete}
@@ -51,7 +45,10 @@ func (server *Server) handleEvents(exchange *Exchange) {
 	for index, event := range page.Events {
 		eventID = strconv.AppendInt(append(append(eventID[:0], siteName...), '/'), int64(event.Shard.GetIndex()), 10)
 		eventID = strconv.AppendUint(append(eventID, ':'), event.Position, 10)
-		document.Events[index] = convertEvent(string(eventID), event.Event)
+		document.Events[index] = api.Event{
+			EventID: string(eventID), Type: event.Type.String(), Time: time.UnixMilli(event.TimeMillis).UTC(),
+			Pool: event.Pool, Quantity: event.Quantity, GrantID: event.GrantID, ID: event.ChangeID,
+		}
 	}
 	exchange.writeDocument(document)
 }

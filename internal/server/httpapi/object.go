@@ -33,7 +33,6 @@ const (
 	fieldLimit
 	fieldSiteWeights
 	fieldOpensAt
-	fieldReference
 	fieldTimeout
 	fieldIDCount
 	fieldItems
@@ -44,8 +43,7 @@ const (
 )
 
 var fieldNames = [fieldCount]string{
-	"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "opens_at",
-	"reference", "timeout_ms",
+	"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "opens_at", "timeout_ms",
 	"count", "items", "if_state", "response", "durability",
 }
 

@@ -37,8 +37,6 @@ type upstream struct {
 	client              atomic.Pointer[client.Client]
 	canSell, isVerified atomic.Bool
 
-	readPermit readPermit
-
 	// upstreamSet.mutex guards these.
 	referenceCount int
 	usedAt         time.Time
@@ -152,7 +150,7 @@ func (upstream *upstream) AdmitItem(item streamItem) (itemSender, error) {
 	}
 	site, err := connected.GetHomeSite(item.GrantID)
 	if err == nil {
-		err = limiter.acquireSlot(item.Class, site, connected.GetPreferredSite(), connected.GetSiteCount())
+		err = limiter.acquireSlot(site, connected.GetPreferredSite(), connected.GetSiteCount())
 	}
 	if err != nil {
 		proxy.recordResult(item.Operation, site, err)

@@ -120,20 +120,17 @@ func (peer *peer) acquireDialPermit(isRetry bool) bool {
 	return !isRetry || peer.transport.redialLimiter.Allow()
 }
 
-func (peer *peer) dialAddress(ctx context.Context) (net.Conn, error) {
-	transport := peer.transport
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	if transport.emulator != nil && transport.emulator.WaitForConnect(ctx, transport.node.GetSiteIndex(), peer.id.GetSiteIndex()) != nil {
-		return nil, os.ErrDeadlineExceeded
-	}
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", transport.getNode(peer.id).PeerAddress)
-}
-
 func (peer *peer) attemptConnect(ctx context.Context, results chan<- connectResult) {
-	peer.transport.dials.Add(1)
+	transport := peer.transport
+	transport.dials.Add(1)
+	attemptContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
 	startTime := time.Now()
-	conn, err := peer.dialAddress(ctx)
+	if transport.emulator != nil && transport.emulator.WaitForConnect(attemptContext, transport.node.GetSiteIndex(), peer.id.GetSiteIndex()) != nil {
+		return
+	}
+	dialer := net.Dialer{KeepAlive: -1}
+	conn, err := dialer.DialContext(attemptContext, "tcp", transport.getNode(peer.id).PeerAddress)
 	if os.IsTimeout(err) {
 		return
 	}

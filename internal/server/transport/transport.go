@@ -38,9 +38,6 @@ type Config struct {
 	// ReportDisconnect, unless nil, is called when the other end has closed a peer's last connection,
 	// after that connection's last Receive.
 	ReportDisconnect func(peer topology.NodeID)
-	// AnswerFormerProcess replaces Receive for a process that has the peer's id, but not its configured address. Unless it
-	// returns nil, that process gets the result as a payload. It may be nil.
-	AnswerFormerProcess func(peer topology.NodeID, payload []byte) []byte
 	// GetClusterVersion is called concurrently, in each handshake.
 	GetClusterVersion func() protocol.Version
 }
@@ -68,9 +65,7 @@ type Transport struct {
 	receive          func(from topology.NodeID, payload []byte)
 	reportDisconnect func(peer topology.NodeID)
 
-	process             processID
-	answerFormerProcess func(peer topology.NodeID, payload []byte) []byte
-	getClusterVersion   func() protocol.Version
+	getClusterVersion func() protocol.Version
 
 	startTime  time.Time
 	lifetime   context.Context
@@ -83,7 +78,7 @@ type Transport struct {
 	hasDialledGateways atomic.Bool
 	// absenceLogLimiter is shared by the peers that have never been connected, and timeoutLogLimiter by the others.
 	absenceLogLimiter, timeoutLogLimiter *rate.Limiter
-	redialLimiter, verificationLimiter   *rate.Limiter
+	redialLimiter                        *rate.Limiter
 	tickRequests                         protocol.Wakeup
 
 	messagesSent, bytesSent, messagesRelayed, messagesDropped, dials atomic.Uint64
@@ -124,10 +119,7 @@ func New(config Config) *Transport {
 		startTime:        time.Now(),
 		redialLimiter:    rate.NewLimiter(redialRate, redialBurst),
 
-		process:             newProcessID(),
-		verificationLimiter: rate.NewLimiter(verificationRate, 1),
-		answerFormerProcess: config.AnswerFormerProcess,
-		getClusterVersion:   config.GetClusterVersion,
+		getClusterVersion: config.GetClusterVersion,
 	}
 	transport.absenceLogLimiter = rate.NewLimiter(rate.Every(absenceLogInterval), 1)
 	transport.timeoutLogLimiter = rate.NewLimiter(rate.Every(time.Second), timeoutLogBurst)
@@ -175,12 +167,9 @@ func (transport *Transport) SetCluster(cluster *topology.Cluster) {
 	for _, sitePeers := range next.peers {
 		next.gatewayOrders = append(next.gatewayOrders, orderGateways(sitePeers, transport.node))
 	}
-	previous := transport.layout.Swap(next)
-	for peer := range previous.rangePeers {
+	for peer := range transport.layout.Swap(next).rangePeers {
 		if transport.getPeer(peer.id) == nil {
 			peer.closePermanently()
-		} else if previous.cluster.GetNode(peer.id).PeerAddress != cluster.GetNode(peer.id).PeerAddress {
-			peer.forgetAddressOwner()
 		}
 	}
 }

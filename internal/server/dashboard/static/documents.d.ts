@@ -45,7 +45,8 @@ export interface Pools {
   match_count: number;
   page: number;
   page_count: number;
-  complete: boolean;
+  scan_age_s: number;
+  scan_complete: boolean;
 }
 
 export interface Pool {
