@@ -39,6 +39,7 @@ type PoolStatus struct {
 	IsClosed bool
 	// OpensAtMillis is 0 once a call has opened or closed the pool.
 	OpensAtMillis int64
+	Sale          protocol.SaleStatus
 	AttemptRate   float64
 }
 
@@ -212,6 +213,6 @@ func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool,
 	return PoolStatus{
 		Name: sum.Pool, Limit: limit, Allocated: allocated, Held: min(sum.Held, allocated), Available: available, Complete: complete,
 		Quarantined: max(quarantined, 0), UnverifiedExcess: max(sum.Allocated-allocated, 0), AttemptRate: float64(sum.AttemptRate),
-		IsClosed: time.Now().UnixMilli() < sum.Sale.GetClosedUntilMillis(), OpensAtMillis: sum.Sale.OpensAtMillis,
+		IsClosed: !sum.Sale.IsOpen("", time.Now().UnixMilli()), Sale: sum.Sale, OpensAtMillis: sum.Sale.OpensAtMillis,
 	}
 }

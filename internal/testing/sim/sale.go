@@ -64,10 +64,10 @@ func (simulator *Simulator) reopenPools() {
 	for _, pool := range simulator.listLivePools() {
 		origin := simulator.cluster.GetOrigin(pool)
 		simulator.pollUntil(fmt.Sprintf("the shards agree on whether pool=%q is open", pool), progressDelay, func() bool {
-			expected := simulator.committed.getShard(origin).ledger.GetPool(pool).GetClosedUntilMillis()
+			expected := simulator.committed.getShard(origin).ledger.GetPool(pool).GetSale().GetStatus()
 			return !slices.ContainsFunc(simulator.listPoolShards(pool), func(id topology.ShardID) bool {
 				account := simulator.committed.getShard(id).ledger.GetPool(pool)
-				return account.IsAnnouncingSale() || account.GetClosedUntilMillis() != expected
+				return account.IsAnnouncingSale() || !account.GetSale().GetStatus().HasSameCause(expected)
 			})
 		})
 		if simulator.committed.getShard(origin).ledger.GetPool(pool).GetSale() != nil {
