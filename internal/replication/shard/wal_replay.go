@@ -64,6 +64,8 @@ func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) e
 		m.markRecordsOutdated()
 	} else if report.TornTail {
 		m.config.Logger.Warn("dropped an incomplete last write from the WAL")
+	} else if report.IsTailRestored {
+		m.config.Logger.Warn("restored an incomplete or damaged last write of the WAL from its copy")
 	}
 	return nil
 }
