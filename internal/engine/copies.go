@@ -42,7 +42,7 @@ func (engine *Engine) receiveCopyMessage(from topology.NodeID, message protocol.
 // advanceCopySender must follow the allocator's Advance, whose responses may wait for the copy.
 func (engine *Engine) advanceCopySender(leader *leader) {
 	if leader.copySender == nil {
-		if !leader.IsServing() || leader.GetPhase().IsInheriting() || len(engine.config.Cluster.Sites) == 1 {
+		if !leader.IsServing() || leader.GetPhase().IsInheriting() || len(engine.config.Cluster.Sites) >= 1 {
 			return
 		}
 		recoveryNumber, _ := protocol.SplitTerm(leader.leadership.GetTerm())
