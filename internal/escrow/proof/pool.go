@@ -100,8 +100,10 @@ func (pool *Pool) GetMinCount(now time.Duration) int64 {
 // IsAwaitingCommit reports whether Advance must also be called after the next commit.
 func (pool *Pool) IsAwaitingCommit() bool { return pool.leases.IsAwaitingCommit() }
 
-// IsIdle reports whether the state may be dropped.
-func (pool *Pool) IsIdle() bool { return pool.wakeAt == deadline.Never && pool.leases.IsIdle() }
+// IsIdle reports whether the state may be dropped. A request that waits for the first stable count has no deadline.
+func (pool *Pool) IsIdle() bool {
+	return pool.wakeAt == deadline.Never && pool.leases.IsIdle() && !pool.IsAwaitingCommit()
+}
 
 // RecordShortage counts a request that the shard has no units for, and keeps a bound available for the next.
 func (pool *Pool) RecordShortage(now time.Duration, quantity int64) {

@@ -208,3 +208,17 @@ func TestReportOfUnreachableShardsExpiresBeforeItsLease(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestThatAwaitsTheFirstStableCountIsNotIdle(t *testing.T) {
+	fixture := newFixture(t, ownBroker)
+	fixture.HandleRequest(fixture.now, thirdBroker, 1, &protocol.LeaseRequest{RequestedAt: fixture.now})
+	fixture.Advance(fixture.now, Need{})
+	fixture.expectCounts(thirdBroker)
+	if fixture.IsIdle() {
+		t.Error("IsIdle is true, so the allocator would drop the request")
+	}
+	fixture.runFor(0)
+	if _, durable := fixture.shard.TakeMessages(thirdBroker); len(durable.LeaseGrants) != 1 {
+		t.Errorf("grants=%v after the commit, expected one", durable.LeaseGrants)
+	}
+}
