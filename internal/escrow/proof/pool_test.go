@@ -222,3 +222,13 @@ func TestRequestThatAwaitsTheFirstStableCountIsNotIdle(t *testing.T) {
 		t.Errorf("grants=%v after the commit, expected one", durable.LeaseGrants)
 	}
 }
+
+func TestBrokerAboutToRunOutReportsItsAttemptRate(t *testing.T) {
+	const attemptRate = 2 * release.FrequentRequestRate
+	fixture := newFixture(t, ownBroker)
+	fixture.ExpectShortage(fixture.now, attemptRate)
+	fixture.runFor(0)
+	if sent, _ := fixture.shard.TakeMessages(origin); len(sent.LeaseRequests) != 1 || sent.LeaseRequests[0].Shortage.Rate != attemptRate {
+		t.Errorf("requests=%+v, expected one with attemptRate=%v", sent.LeaseRequests, attemptRate)
+	}
+}
