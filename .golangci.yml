@@ -31,18 +31,27 @@ linters:
           files:
             - "$all"
             - "!$test"
-            - "!**/internal/cli/**"
             - "!**/internal/testing/**"
             - "!**/benchmarks/**"
             - "!**/tests/failpointcheck/**"
           deny:
-            - { pkg: github.com/escrowd/escrowd/internal/testing, desc: only commands and tests use test tooling }
+            - { pkg: github.com/escrowd/escrowd/internal/testing, desc: the binary contains no test support }
+        tools:
+          files:
+            - "$all"
+            - "!$test"
+            - "!**/internal/cli/**"
+            - "!**/internal/tools/**"
+            - "!**/internal/testing/**"
+            - "!**/benchmarks/**"
+          deny:
+            - { pkg: github.com/escrowd/escrowd/internal/tools, desc: only commands and tests use the load and cluster tools }
         raft:
           files:
             - "$all"
-            - "!**/internal/replication/**"
+            - "!**/internal/replication/raftnode/**"
           deny:
-            - { pkg: go.etcd.io/raft, desc: only replication uses the Raft library }
+            - { pkg: go.etcd.io/raft, desc: only raftnode uses the Raft library }
         base:
           files:
             - "**/internal/base/**"

@@ -9,6 +9,9 @@ const (
 	MaxEventWaitTime  = time.Minute
 )
 
+// CursorNow starts a feed at its end.
+const CursorNow = "now"
+
 // Values of Event.Type.
 const (
 	EventGranted   = "granted" // A grant without a TTL.
@@ -19,6 +22,11 @@ const (
 	EventExpired   = "expired"
 	EventCancelled = "cancelled"
 	EventAdjusted  = "adjusted"
+	EventCreated   = "created"
+	EventScheduled = "scheduled"
+	EventOpened    = "opened"
+	EventClosed    = "closed"
+	EventDeleted   = "deleted"
 	// EventPurged says that the consumer may have missed events of a deleted pool, whose retention has ended.
 	EventPurged = "purged"
 )
@@ -27,15 +35,24 @@ const (
 type Event struct {
 	// EventID is unique in the cluster.
 	EventID string `json:"event_id"`
-	Type    string `json:"type"`
+	// ChangeID is shared by the events of one change, such as those of a cart's items.
+	ChangeID string `json:"change_id"`
+	Type     string `json:"type"`
 	// Time is by the clock of the deciding node. It is the Unix epoch if the change predates stored times.
 	Time time.Time `json:"time"`
 	Pool string    `json:"pool"`
 	// Quantity is the units that the change affects. It is signed for an adjustment.
 	Quantity int64  `json:"quantity"`
 	GrantID  string `json:"grant_id,omitempty"`
-	// ID is that of the release, extension or adjustment.
-	ID string `json:"id,omitempty"`
+	// ID is that of the release, extension, adjustment or call on a pool.
+	ID        string `json:"id,omitempty"`
+	Reference string `json:"reference,omitempty"`
+	// PreviousState is that of the grant before the change.
+	PreviousState string `json:"previous_state,omitempty"`
+	// ExpiresAt is set in the events of a hold before its confirm.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// OpensAt is that of a created pool.
+	OpensAt time.Time `json:"opens_at,omitzero"`
 }
 
 // EventPage is a part of one site's event feed.

@@ -59,6 +59,7 @@ paths:
                 pool: {$ref: "#/components/schemas/Name"}
                 quantity: {$ref: "#/components/schemas/Quantity"}
                 items: {$ref: "#/components/schemas/Items"}
+                reference: {$ref: "#/components/schemas/Reference"}
                 ttl_ms: {$ref: "#/components/schemas/TTL"}
       responses:
         "201":
@@ -232,9 +233,13 @@ paths:
         - {name: deleted, in: query, description: "The deleted pools instead, whose names cannot be reused, with figures of 0. It excludes name.", schema: {type: boolean}}
         - {name: cursor, in: query, description: The previous page's next_cursor., schema: {type: string}}
         - {name: limit, in: query, description: The most pools in the page., schema: {type: integer, minimum: 1, maximum: 10000}}
+        - {$ref: "#/components/parameters/IfNoneMatch"}
       responses:
+        "304": {$ref: "#/components/responses/NotModified"}
+        "503": {$ref: "#/components/responses/Unavailable"}
         "200":
-          description: If complete is false, pools may be missing.
+          description: If complete is false, pools may be missing. A long list is compressed if Accept-Encoding names gzip.
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
           content:
             application/json:
               schema:
@@ -278,9 +283,12 @@ paths:
         4XX: {$ref: "#/components/responses/Rejected"}
     get:
       operationId: getPool
-      summary: Read a pool's status from the node's cache (role read)
+      summary: Read a pool's status from memory (role read)
+      parameters: [{$ref: "#/components/parameters/IfNoneMatch"}]
       responses:
+        "304": {$ref: "#/components/responses/NotModified"}
         "200":
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
           description: At most 1 s stale while complete is true.
           content: {application/json: {schema: {$ref: "#/components/schemas/Pool"}}}
         "404": {$ref: "#/components/responses/NotFound"}
@@ -423,7 +431,7 @@ paths:
       description: Following next_cursor yields every committed event of the site's undeleted pools exactly once, in order for each grant.
       parameters:
         - {name: site, in: query, description: The default is the node's own site., schema: {type: string}}
-        - {name: cursor, in: query, description: The previous page's next_cursor. Without it the feed starts at its beginning., schema: {type: string}}
+        - {name: cursor, in: query, description: "The previous page's next_cursor, or now for the end of the feed. Without it the feed starts at its beginning.", schema: {type: string}}
         - {name: limit, in: query, description: The most events in the page., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: wait_ms, in: query, description: How long to wait for a first event., schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
       responses:
@@ -646,6 +654,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/DashboardData"}
         4XX: {$ref: "#/components/responses/Rejected"}
+  /proxy/1/pool-changes:
+    get:
+      operationId: getPoolChanges
+      summary: The changes of this node's table of pools (role read)
+      responses:
+        "200":
+          description: Input of escrowd proxy. Any release may replace this route.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "204": {description: The request has no position. Its token may read all pools.}
+        4XX: {$ref: "#/components/responses/Rejected"}
   /dashboard/faults:
     post:
       operationId: applyFault
@@ -676,15 +694,20 @@ components:
     Pool: {name: pool, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     IDInQuery: {name: grant_id, in: query, description: "The id, if the path has - in its place.", schema: {$ref: "#/components/schemas/Name"}}
     PoolInQuery: {name: pool_name, in: query, description: "The pool, if the path has - in its place.", schema: {$ref: "#/components/schemas/Name"}}
+    IfNoneMatch: {name: If-None-Match, in: header, description: The ETag of an earlier response., schema: {type: string}}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
       description: Stands in for the body's id, quoted or bare. If both are present they must agree.
       schema: {type: string}
   headers:
+    ETag: {description: "A hash of the uncompressed body, the same at every node and proxy.", schema: {type: string}}
     Replayed: {description: Present if the answer was saved by an earlier request., schema: {type: boolean}}
     GrantState: {description: "The current state, beside a replayed grant, confirm or extension.", schema: {$ref: "#/components/schemas/State"}}
   responses:
+    NotModified:
+      description: The body would equal the one that If-None-Match names.
+      headers: {ETag: {$ref: "#/components/headers/ETag"}}
     DashboardData:
       description: Input of the dashboard. Its members may change in any release.
       content: {application/json: {schema: {type: object}}}
@@ -745,6 +768,7 @@ components:
     Delta: {type: integer, format: int64, minimum: -9007199254740991, maximum: 9007199254740991, description: Not 0.}
     TTL: {type: integer, nullable: true, format: int64, minimum: 1, maximum: 31536000000, description: Milliseconds until an unconfirmed hold expires.}
     State: {type: string, enum: [held, confirmed, released, expired, none]}
+    Reference: {type: string, nullable: true, maxLength: 255, description: "The caller's own text, up to 255 bytes without control characters. A repeat must have the same."}
     Durability:
       type: string
       enum: [local, remote]
@@ -820,6 +844,7 @@ components:
         state: {$ref: "#/components/schemas/State"}
         remaining: {$ref: "#/components/schemas/Units"}
         expires_at: {type: string, format: date-time, description: Present in the states held and expired.}
+        reference: {$ref: "#/components/schemas/Reference"}
     Release:
       type: object
       additionalProperties: false
@@ -838,6 +863,7 @@ components:
         items: {$ref: "#/components/schemas/Items"}
         if_state: {$ref: "#/components/schemas/IfState"}
         id: {$ref: "#/components/schemas/Name"}
+        reference: {$ref: "#/components/schemas/Reference"}
         grant_id: {$ref: "#/components/schemas/Name"}
         pool: {$ref: "#/components/schemas/Name"}
         quantity: {$ref: "#/components/schemas/Quantity"}
@@ -894,7 +920,7 @@ components:
           description: limit - allocated, but at least 0, if complete is true. Otherwise only the units of the shards that answer.
         available_by_site:
           type: object
-          description: The free units of each site whose shards all respond, without those in flight. Absent in a list.
+          description: The free units of each site whose shards all respond, without those in flight. They add up to at most available.
           additionalProperties: {$ref: "#/components/schemas/Units"}
         open: {type: boolean}
         opens_at: {type: string, format: date-time, description: Absent once a call has opened or closed the pool.}
@@ -902,15 +928,24 @@ components:
     Event:
       type: object
       additionalProperties: false
-      required: [event_id, type, time, pool, quantity]
+      required: [event_id, change_id, type, time, pool, quantity]
       properties:
         event_id: {type: string, description: Unique in the cluster.}
-        type: {type: string, enum: [granted, held, confirmed, extended, released, expired, cancelled, adjusted, purged], description: "purged says that the consumer may have missed events of a deleted pool, whose retention has ended."}
+        change_id: {type: string, description: "Shared by the events of one change, such as those of a cart's items."}
+        type:
+          type: string
+          enum: [granted, held, confirmed, extended, released, expired, cancelled,
+            created, adjusted, scheduled, opened, closed, deleted, purged]
+          description: purged says that the consumer may have missed events of a deleted pool, whose retention has ended.
         time: {type: string, format: date-time, description: "By the deciding node's clock. 1970-01-01T00:00:00Z if the change predates stored times."}
         pool: {type: string}
-        quantity: {type: integer, format: int64, description: The units that the change affects. Signed for an adjustment.}
-        grant_id: {type: string, description: Absent for an adjustment.}
-        id: {type: string, description: "The id of the release, extension or adjustment."}
+        quantity: {type: integer, format: int64, description: "The units that the change affects. Signed for an adjustment, and the limit for a creation."}
+        grant_id: {type: string, description: Absent for a change to a pool.}
+        id: {type: string, description: "The id of the release, extension, adjustment or call on a pool."}
+        reference: {$ref: "#/components/schemas/Reference"}
+        previous_state: {$ref: "#/components/schemas/State"}
+        expires_at: {type: string, format: date-time, description: In the events of a hold before its confirm.}
+        opens_at: {type: string, format: date-time, description: That of a created pool.}
     Audit:
       type: object
       additionalProperties: false

@@ -41,9 +41,13 @@ func (queue *callQueue) pushCall(call *itemCall) (needsSignal bool) {
 // sustained overload, the queue holds only enough to keep the node busy.
 func (queue *callQueue) isFull(call *itemCall) bool {
 	now, length, backlogStart := call.ticket.startedAt, queue.length.Load(), time.Duration(queue.backlogStart.Load())
+	maxDelay := getTimeout(call.ctx, now) / minTimeoutPerQueueDelay
+	if call.isCompletion {
+		maxDelay *= 2
+	}
 	return length >= maxQueuedCalls ||
-		length >= maxQueuedCallsInOverload && call.shard.retries.isOverloadSustained(call.ctx) ||
-		backlogStart != 0 && now-backlogStart > getTimeout(call.ctx, now)/minTimeoutPerQueueDelay
+		length >= maxQueuedCallsInOverload && call.getRetryQueue().isOverloadSustained(call.ctx) ||
+		backlogStart != 0 && now-backlogStart > maxDelay
 }
 
 func (queue *callQueue) getBacklogLength() int64 {

@@ -168,6 +168,7 @@ func (client *Client) Close() {
 	if client.router != nil {
 		for _, shard := range slices.Concat(client.router.table.Load().shards...) {
 			shard.retries.removeLimit()
+			shard.completionRetries.removeLimit()
 		}
 	}
 	client.background.Wait()

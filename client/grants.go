@@ -71,6 +71,8 @@ type GrantRequest struct {
 	// rounded up to a millisecond.
 	TTL        time.Duration
 	Durability Durability
+	// Reference is your own text of up to 255 bytes, such as an order number. Reads, exports and events have it.
+	Reference string
 }
 
 // Grant describes an id. A cart has Items instead of Pool, Quantity and Remaining, except in a pool's export, where
@@ -86,6 +88,7 @@ type Grant struct {
 	Items []Item `json:"items,omitzero"`
 	// ExpiresAt is set in StateHeld and StateExpired.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	Reference string    `json:"reference,omitzero"`
 	// Replayed is set if an earlier request saved this response. That may be an attempt of the same call.
 	Replayed bool `json:"replayed,omitzero"`
 	// CurrentState is set by Grant, Confirm and Extend. It differs from State if the grant has changed since the replayed call.
@@ -139,12 +142,14 @@ func (client *Client) Grant(ctx context.Context, request GrantRequest) (Grant, e
 	if request.TTL != 0 {
 		item.addTTL(request.TTL)
 	}
+	item.addOptionalName("reference", request.Reference)
 	item.addDurability(request.Durability)
 	grant, err := client.executeGrantItem(ctx, request.ID, item)
 	if err != nil {
 		return Grant{}, err
 	}
 	grant.State, grant.Remaining = StateConfirmed, grant.Quantity
+	grant.Reference = request.Reference
 	for index, granted := range grant.Items {
 		grant.Items[index].Remaining = granted.Quantity
 	}
@@ -210,12 +215,8 @@ func (client *Client) Release(ctx context.Context, request ReleaseRequest) (Rele
 	}
 	item := startItem("release")
 	item.addName("grant_id", request.GrantID)
-	if request.ID != "" {
-		item.addName("id", request.ID)
-	}
-	if request.Pool != "" {
-		item.addName("pool", request.Pool)
-	}
+	item.addOptionalName("id", request.ID)
+	item.addOptionalName("pool", request.Pool)
 	if request.Quantity != 0 {
 		item.addInteger("quantity", request.Quantity)
 	}
@@ -312,6 +313,12 @@ func (call *itemCall) addCart(items []Item) {
 		call.line, separator = append(call.line, '}'), ','
 	}
 	call.line = append(call.line, ']')
+}
+
+func (call *itemCall) addOptionalName(key, value string) {
+	if value != "" {
+		call.addName(key, value)
+	}
 }
 
 // addName rejects invalid UTF-8, because replacing it would make distinct ids equal.

@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
@@ -61,7 +62,9 @@ type itemCall struct {
 	// line is the JSON object without its closing brace.
 	line   []byte
 	isRead bool
-	shard  *shardRoute
+	// isCompletion is set for a confirm, extension, release or cancel, which an overload sheds last.
+	isCompletion bool
+	shard        *shardRoute
 	// pool is "" unless the call is a grant.
 	pool string
 
@@ -88,7 +91,16 @@ var itemCallPool = sync.Pool{New: func() any {
 func takeItemCall(operation string) *itemCall {
 	call := itemCallPool.Get().(*itemCall)
 	call.line, call.isRead, call.pool, call.err = call.line[:0], operation == "get", "", nil
+	call.isCompletion = admission.GetItemClass(operation) == admission.ClassCompletion
 	return call
+}
+
+// getRetryQueue keeps completions from waiting behind the retries of orders.
+func (call *itemCall) getRetryQueue() *retryQueue {
+	if call.isCompletion {
+		return call.shard.completionRetries
+	}
+	return call.shard.retries
 }
 
 // executeItem sends call to the home of id until it is decided. It passes each response to
@@ -103,7 +115,7 @@ func (client *Client) executeItem(ctx context.Context, id string, call *itemCall
 	}
 	call.ctx, call.shard = ctx, shard
 	isAbandoned := false
-	err = client.retry(ctx, call.isRead, shard.retries, func(attemptCount int) (sendCount int, err error) {
+	err = client.retry(ctx, call.isRead, call.getRetryQueue(), func(attemptCount int) (sendCount int, err error) {
 		startedAt := readClock()
 		call.attemptCount, call.isParked, call.ticket = attemptCount, false, latencyTicket{startedAt: startedAt}
 		client.router.selectLink(call).addCall(call)

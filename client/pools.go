@@ -29,7 +29,7 @@ type Pool struct {
 	Held int64 `json:"held"`
 	// Available counts only the units of the shards that respond, unless Complete is set.
 	Available int64 `json:"available"`
-	// AvailableBySite has the free units of each site whose shards all respond. Only GetPool sets it.
+	// AvailableBySite has the free units of each site whose shards all respond. They add up to at most Available.
 	AvailableBySite map[string]int64 `json:"available_by_site,omitempty"`
 	// UnverifiedExcess is the allocated units that the shards reported beyond Allocated. They are oversold, or were counted
 	// twice while they moved, or a shard that does not respond has freed them. A complete audit tells which.

@@ -145,3 +145,18 @@ func TestOnlyASustainedOverloadShedsCalls(t *testing.T) {
 		})
 	}
 }
+
+func TestCompletionJoinsABacklogThatShedsOrders(t *testing.T) {
+	var queue callQueue
+	shard := &shardRoute{retries: newRetryQueue(1), completionRetries: newRetryQueue(1)}
+	queue.length.Store(maxQueuedCallsInOverload)
+	shard.retries.overloadTime.Store(int64(time.Hour))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	for operation, expected := range map[string]bool{"get": true, "grant": true, "confirm": false, "release": false} {
+		call := takeItemCall(operation)
+		if call.ctx, call.shard = ctx, shard; queue.isFull(call) != expected {
+			t.Errorf("operation=%s: isFull=%t, expected %t", operation, !expected, expected)
+		}
+	}
+}

@@ -72,9 +72,9 @@ type shardRoute struct {
 	idPrefix         atomic.Pointer[string]
 	leader           atomic.Pointer[nodeRoute]
 	// term is the highest in any layout so far. Only updateNodes uses it.
-	term    uint64
-	latency latencyTracker
-	retries *retryQueue
+	term                       uint64
+	latency                    latencyTracker
+	retries, completionRetries *retryQueue
 	// isUnreachable is set while the shard's latest result says so.
 	isUnreachable, isProbing atomic.Bool
 }

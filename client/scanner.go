@@ -117,6 +117,9 @@ func scanDecision(body []byte, id string) (grant Grant, isScanned bool) {
 		err = json.Unmarshal([]byte(`"`+scanner.readString(`"`)+`"`), &expiresAt)
 		grant.ExpiresAt = expiresAt
 	}
+	if scanner.skipOptional(`,"reference":`) {
+		grant.Reference = scanner.readString(`"`)
+	}
 	return grant, err == nil && scanner.finishObject()
 }
 

@@ -72,7 +72,7 @@ func (router *router) extendMap(previous shardMap, layout *topology.Cluster, ser
 		}
 		shards := slices.Clip(next.shards[siteIndex])
 		for index := len(shards); index < site.ShardCount; index++ {
-			shards = append(shards, &shardRoute{siteIndex: siteIndex, index: index, retries: newRetryQueue(site.ShardCount)})
+			shards = append(shards, &shardRoute{siteIndex: siteIndex, index: index, retries: newRetryQueue(site.ShardCount), completionRetries: newRetryQueue(site.ShardCount)})
 		}
 		next.shards[siteIndex] = shards
 		for index, shard := range shards {

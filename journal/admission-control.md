@@ -1,5 +1,7 @@
 # Admission control
 
+The paced refusals below were replaced by [the admission queue](admission-queue.md).
+
 ## Problem
 
 At three times capacity the excess should get a quick `503 overloaded`, and goodput should stay above

@@ -1,12 +1,5 @@
 # Availability reads from tables of changes
 
-**The code is only in history,** at `ddda961`. Apply it with `git diff 5e9fa35 ddda961 | git apply -3`. It is held back for these reasons:
-
-- It has had no independent review, and no sweep of seeds has finished on it.
-- In five `bench` runs on a saturated machine, 2 to 47% of the reads failed. The cause is unknown.
-- A revoked token can read through the proxy for up to 1 s, and a cold status can wait 6 s instead of 3.
-- It predates recovery and placement. `PoolFigures` needs `Quarantined`, a new incarnation needs a new snapshot, and `WritePoolStatus` needs `available_by_site`.
-
 ## Problem
 
 Each node [polled every recently read pool](pool-status.md) in every site, changed or not. With 13,200 skewed pools most reads missed that cache: one cost 2,400 peer
@@ -14,7 +7,7 @@ messages on 200 nodes, and 40,000 a second failed a fifth to a third of the buye
 
 ## Design
 
-Shards send changes, and each reader has a table of all pools: see `spec/availability.md` of that commit. One type, `poolview.Table`, is all four levels.
+Shards send changes, and each reader has a table of all pools: see [the rules](../spec/availability.md). One type, `poolview.Table`, is all four levels.
 
 | Option | Verdict |
 | --- | --- |
@@ -44,8 +37,46 @@ of 3 s each after a warm-up. They checked only status codes and `complete`. CPU 
 | A list of 325 pools, ms | 157 to 164 | 1.1 to 1.3; a node's first: 254 to 332 |
 | A list of 13,200 pools, ms | 570 to 756; 3 to 5 if cached | 9 to 24 |
 
-130,000 pools and 200 nodes were not measured. On a saturated shared machine, five runs of `escrowd bench` with reads, two of them with random faults, found no stale
-complete status. But 2 to 47% of their reads failed, and in the worst run almost none was complete.
+Those runs are of the first version. [The manual](../docs/performance.md#availability-reads) has the current figures.
+
+## Failed reads on a saturated machine
+
+In five runs of `escrowd bench` on the first version, 2 to 47% of the reads failed. Three mechanisms were found in the code and changed. Their separate gains are not measured.
+
+| Mechanism | Change |
+| --- | --- |
+| The generator counted a read as failed if it had no idle connection and 32 dials in progress per node. Grants in that state show as `not_sent`, and are repeated | It repeats an unsent read |
+| While a table loaded, every read went to its pool's origin, on the event loop | 100 lookups a second per node |
+| While a table lagged, every read waited up to 1 s, held a connection, and woke at each page | 64 wait, and the others get incomplete figures |
+
+A comparison with and without the last two, with 15 nodes and the generator on two cores, decided nothing: five of six runs did not finish in 100 s, with either build.
+In the sixth, which had them, 0.9% of the reads failed, and the only failed tries of grants were `not_sent`.
+
+## Large clusters
+
+- Three runs with 130,000 pools on 15 nodes had not created their pools after 85 s on 32 cores.
+- 200 nodes on 18 shared cores were saturated by 15,000 health checks a second, in three runs. In the two that went on, no read of a cold table was served, and a node's `/metrics` timed out.
+- At 3,000 a second, one run served every read, with a p50 of 2.4 ms against 0.7. Peer messages rose from 13,400 to 26,300 a second, and the grants' p99 from 18 to 106 ms.
+  Over half of the nodes loaded their tables during that phase, by a mistake of the benchmark.
+
+## Change rate
+
+This is calculated, for 1,000,000 attempts/s on 130,000 pools and 200 nodes of two cores. Pages merge a pool's changes, so the pool count bounds each link.
+
+| Link | Rows/s | Cost at an assumed 1 to 2 µs and 60 bytes per row |
+| --- | --- | --- |
+| Shards to their aggregator, with the rows that decay | 300,000 | 0.3 to 0.6 cores |
+| Five sites to an aggregator | 1,000,000 to 1,500,000 | 1 to 3 cores |
+| Into each node | 500,000 | 0.5 to 1 core; 30 MB/s |
+| An aggregator to 40 nodes | 20,000,000 | 1.2 GB/s, encoded on one node |
+
+**So this design does not reach that load.** The last row is over ten times too much. These steps are not built:
+
+1. Fan out by a tree of degree 6. A copy can already be followed, so it needs only routing, and adds up to 100 ms of age.
+2. Keep rows encoded in pages and copies, and decode one at its read. Each hop is then a hash lookup and a copy of about 45 bytes.
+3. Send the time of a rate or a credit, and let the reader decay it, so that a pool is sent only when it changes.
+
+Dividing the pools among eight aggregators would also do, but multiplies the polls and the shards' empty commits by eight.
 
 ## What went wrong
 
@@ -53,10 +84,15 @@ complete status. But 2 to 47% of their reads failed, and in the worst run almost
 - A node whose whole site was down gave up before it had tried another site, and then did not wait for that site's table to load. The old tests of first reads found both.
 - The checker's bounds on a pool's allocation net a grant against a release of the same tick, but a sum over shards can see either alone. It now keeps both directions.
 
+- A relayed read's success was the proxy's proof of a token, which a token for only some pools would also have passed. The proxy now asks the route of the changes.
+- `available_by_site` counted moving units in two sites. The excess now comes off the largest share.
+
+The promise check finds 93 stale figures in its scenario `cuts` if the limit on the age is raised to 2 s, and none in 16 runs of the real build.
+
 ## Costs
 
 - An aggregator keeps each shard's and each site's part of every pool, about 130 bytes each (calculated), beside two tables.
-- A cold node loads all pools for its first read, and takes 5 s instead of 3 s if its whole site hangs.
+- A cold node loads all pools for its first read, and tries another site after one failure, to respond within 3 s if its whole site hangs.
 - A new pool's first status waits for the polls, and not for two round trips.
 - Behind a balancer that picks another node for each request, a proxy's table never stays current. It then limits its snapshots, and relays.
 

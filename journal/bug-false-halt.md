@@ -13,4 +13,4 @@ a proven quorum has answered.
 
 **Cost.** A real halt takes one more round trip inside the site.
 
-**Tests.** `TestCommitAfterTheAnswersHaltsNoShard` fails under `halt_on_later_evidence`. 300 restarts under load on real processes logged no halt.
+**Tests.** `TestCommitAfterTheResponsesHaltsNoShard` fails under `halt_on_later_evidence`. 300 restarts under load on real processes logged no halt.

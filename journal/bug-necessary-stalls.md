@@ -11,6 +11,10 @@ and the second execution has only one old disk, so it must lose nothing. Two reb
 If voter 2 has long been down, the stall is not necessary: 0 and 1 could commit that it is absent, and it could then need the witnesses to rejoin. That is a new membership
 rule, and no model of it was written, so it was not built.
 
+A second look, by argument only, found that it moves the stall. Voter 1 may skip voter 2 only if 2 can have helped to commit nothing, so until 2 has rejoined, every commit needs both 0 and 1.
+If 1 then dies and 2 returns with its proof, two intact voters wait, where today they serve. Letting 2 rejoin through the witnesses avoids that, but 1 must then read them after each
+reboot. That fails during a cut, and in a cluster of three nodes, and it lets one restored witness beside one restored voter lose data.
+
 ## A second failure during a replacement
 
 A spare replaces a dead voter, and a second voter fails during the joint membership. Two of the three new voters run, but only one of the old.

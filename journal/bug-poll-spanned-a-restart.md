@@ -11,7 +11,7 @@
 
 **Cost.** One more round trip inside the site when several voters reboot. The witnesses' responses are kept.
 
-**Test.** `TestAnswersFromBeforeAnotherVotersRestartEndNoRound` fails under `round_spans_a_restart`.
+**Test.** `TestResponsesFromBeforeAnotherVotersRestartEndNoRound` fails under `round_spans_a_restart`.
 
 ## Former voters after a witness was wiped
 

@@ -19,4 +19,4 @@ On real processes, `rsync -rpo`, `-rc --delete`, `-rc --inplace` and `cp -a` in 
 
 A model that reviewed this on ext4 images found two more cases. A power loss brought a moved directory's copied canary back, so that an intact disk needed a vouch. It also left the canary empty,
 so that a backup from before the next start revealed nothing. Each start now syncs the directory, and a second canary that lasts until the next start.
-`TestPowerLossDoesNotRestoreACopiedCanary` and `TestRestoredBackupFromAfterAPowerLossIsMarked` fail without that.
+`TestPowerLossDoesNotRestoreACopiedRestoreMarker` and `TestRestoredBackupFromAfterAPowerLossIsMarked` fail without that.

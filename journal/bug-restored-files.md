@@ -39,4 +39,4 @@ It now [holds its birth time](bug-restore-without-times.md) instead. The first v
 
 **Not covered:** a restore that omits `canary`, or that is from the canary's own second.
 
-**Tests.** `TestSiteOnRestoredFilesElectsNoLeader` and `TestCanaryIsCreatedAnewWhileTheWALGrows`.
+**Tests.** `TestSiteOnRestoredFilesElectsNoLeader` and `TestRestoreMarkerIsCreatedAnewWhileTheWALGrows`.

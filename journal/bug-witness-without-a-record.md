@@ -19,7 +19,7 @@ The voters' disks and every response are the same as after a restore. `TestWhole
 A model that reviewed the change on real processes found two stalls on intact disks, and one more oversell.
 
 - **A wiped founder** was the only witness. Its empty replica polled the restored voters, and its response as a witness repeated their commit: 9,020 of 9,000 were sold.
-  A response now says whether the node's own disk has a record (`TestWipedFounderDoesNotEchoTheVotersAsTheirWitness`).
+  A response now says whether the node's own disk has a record (`TestWipedInitialVoterDoesNotEchoTheVotersAsTheirWitness`).
   A removed voter saves one before it deletes its log; without that, seed 19 of `TestRandomFaults` stalled on intact disks.
 - **A new spare.** Three nodes stopped, a first spare was added, and all four started. A replica now saves how many nodes its site had when a read quorum last had records, and
   later nodes need none: the shard served without them (`TestSpareThatIsAddedDuringAStopNeedsNoRecord`). A restore from before the spare, whose disk is wiped too, looks the same.

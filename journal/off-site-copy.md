@@ -35,3 +35,4 @@ In the simulator, a 3-minute cut left 51 MB, which took 6.6 s, at a p99 of 7.0 m
 - A longer copy first counted as diverged only after the leader's next commit, which proves that no successor wrote it. An idle shard then never reported it. Four rounds of queries replace that proof.
 - The simulator's clone of a disk is fully durable, so it cannot show a missing sync. The check uses `CloneSynced`.
 - `TestReplicationCost` allows 4 more packets and 10 more wake-ups per busy shard and second, which is two updates. Its limits for idle shards are unchanged.
+- The backup first read all shards in rounds of one chunk each, so a lost shard added its timeout to every 512 KiB of the others. Each shard now has its own loop.

@@ -28,5 +28,15 @@ The host withheld 83, 69 and 11 CPU-seconds from the parent's runs, and 2, 15 an
 `tiers-one-site` ran with `--driver client --clients 4`, and `sections-40` over plain HTTP.
 
 Hashed ids now have 1.2 times the median p99 of the client's, and 1.24 times its CPU, against a target of 1.1: the client keeps a light load on fewer shards, whose batches are larger.
-Sections miss the target of one message per response. The likely rest is a cart's second pool, whose rights are at another broker. That was not traced, and no fetch was changed.
-Nothing was run on 1,000 nodes.
+
+The first 4 s of `tiers-1000` were simulated once, with 40 shards on ten two-core hosts per site, and without the spares. Hashed ids against the client's had a p99 of 8 against 7 ms in the
+large pools, 14 against 10 in those of 560 units, and 164 against 157 in the smallest. They cost 1.32 times the packets and 1.10 times the fsyncs, so the CPU target is probably missed there too.
+
+## Carts in small pools
+
+A cart counts as demand only once it is decided. Its shard therefore fetched exactly the item, granted it, and then fetched a refill. A waiting request now asks for both at once.
+In three alternating runs of real processes, that took `sections-40` from 1.48–1.50 messages per response to 1.20–1.22, and from 3,615–3,830 µs of CPU to 3,443–3,596.
+Placement had raised it from the 1.32 above. **The target of 1 is still missed.**
+
+In the simulator the first 6 s, in which few pools sell out, fell from 1.26 to 0.86. The whole run costs 0.72 inside the sites, 0.15 for placement rounds, and 0.34 for transfers and proofs between sites.
+Delaying a first fetch's lease request would save 0.14. We did not build that: it shares the demand's packet, and every first refusal at a member would wait longer.

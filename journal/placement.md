@@ -71,7 +71,7 @@ A query first did not count as a message that requires a reply. A broker then ne
 ## Without faults
 
 `BenchmarkWorkloads` ran `onsale-15`, `checkout-holds`, `small-pools`, `cart-churn`, `resale-churn` and `moving-hot-spot`, with both kinds of ids. Packets and fsyncs
-per response rose by at most 3%. CPU time was not measured. These p99s, in ms for seeds 1 to 3, rose by over 10% in some run. Their causes were not investigated.
+per response rose by at most 3%. CPU time was not measured. These p99s, in ms for seeds 1 to 3, rose by over 10% in some run.
 
 | Calls | Before | After |
 | --- | --- | --- |
@@ -81,6 +81,45 @@ per response rose by at most 3%. CPU time was not measured. These p99s, in ms fo
 | `resale-churn` with hashed ids: refusals | 98, 97, 95 | 112, 102, 100 |
 | Its late refusals | 86, 86, 85 | 96, 93, 85 |
 | Its attempts with seats | 111, 105, 110 | 118, 121, 108 |
+
+Traces of one pool's messages later showed three causes.
+
+| Cause | Evidence | Fix, and its gain by itself |
+| --- | --- | --- |
+| A lease request that waited for its broker's first stable count was dropped by the pool's next event. The bug is older than placement | `moving-hot-spot` with hashed ids, seed 2: no floor from one site for 4.8 s, and a refusal p99 of 4,405 | Such a pool is not idle: 27 on that seed, but still 108 and 204 in two of six runs |
+| The selling site reported no shortage until its last unit was gone. Other sites' releases then invalidated their floors, and a thousand requests waited for those units | Refusal p99 26, 216, 206 | A busy broker that is about to run out reports its attempt rate, which attracts the releases: 24, 38, 9 |
+| A refused demand was left to expire at other sites, and drew released units to a site without buyers | `resale-churn` with hashed ids, refusal p99 103 and 104 | It is withdrawn again: 96 and 103. Both variants cost 0.49 messages in the scale test |
+
+With all three, against the commit before placement:
+
+| p99 in ms | Before | After, seeds 1 to 3 |
+| --- | --- | --- |
+| `moving-hot-spot`: refusals | 11, 30, 30 | 24, 38, 9 |
+| Its last stream | 149, 82, 229 | 72, 249, 74 |
+| **Its releases**, more of which cross a link of 150 ms | 124, 133, 141 | 156, 152, 153 |
+| `resale-churn` with hashed ids: refusals | 98, 97, 95 | 98, 96, 98 |
+| Its attempts with seats | 111, 105, 110 | 114, 109, 110 |
+| **`remote-releases`: refusals**; with hashed ids | 18, 17; 22, 19 | 20, 24, 19; 19, 19, 18 |
+| `cart-churn` with hashed ids: attempts with seats | 520 | 509, 463, 622 |
+| `small-pools` with hashed ids: refusals | 350 | 172, 172, 172 |
+
+The bold rows still miss the limit of 10%. No other median did in `onsale-15`, `checkout-holds` or `carts-15`. Neither did one seed each of `sections-40`, `light-load`, and shortened runs of
+`onsale-200`, `bulk-cancel-200`, `endgame-200`, `sold-out-200` on 20 shards and a tenth of `tiers-200`. Packets rose by at most 4%. Real processes and their CPU time remain uncompared.
+
+## Why the held-out workloads missed
+
+- **`regional-flash`** is cut off while its demand still counts as a burst, exactly like the first site of `moving-into-cut`. What differs is how much of the pool it has sold. A burst may
+  now take a multiple of its demand so far. We chose 2, the largest tried that keeps 80% there.
+- **`regional-venues`** has pools of 40 to 300 units, with too few requests to compare sites. A variance of 1 gave 97.2, and rounds after 12 units gave 97.5 for twice their messages. We kept neither.
+- **`moving-late`** cannot be told from `single-site-cut`. **`moving-hour`** moves 100 s before its cut, within the time constant; see the table above.
+
+| Multiple; seed 1 | 0 | 1.5 | **2** | 100 |
+| --- | --- | --- | --- | --- |
+| `regional-flash` | 79.0 | 87.4 | 92.8 | 100 |
+| `moving-into-cut` | 85.0 | 84.4 | 81.3 | 68.8 |
+
+`festival-*` and `drifting-*` were written after that choice, by an author who knew the policy, and no parameter changed afterwards. [Their results](../docs/performance.md#sales-during-a-cut)
+meet 99% and 80% in the simulator, except for `festival-hour` at 96.4%, whose cause was not traced.
 
 ## Review
 

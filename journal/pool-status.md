@@ -1,5 +1,7 @@
 # Pool status without asking every shard
 
+The caches of this entry were [replaced by tables](availability-tables.md).
+
 ## Problem
 
 A pool's figures are a sum over all shards. A storefront polls them far more often than it buys, so a

@@ -48,7 +48,7 @@ whatever its ids.
 - The detection of a lost quorum then took 1,140 ms instead of 940, and we blamed those samples. The cause was older: learning a route's term for the first time cleared
   the evidence against it, and the needless probes had always learned it early.
 
-## After the merge with the released line: an open regression
+## A slow commit is a queue too
 
 The test's workload costs 3.4 messages per response unsaturated, and its limit is 2.2 times that. One seed each:
 
@@ -73,5 +73,23 @@ That is not the whole cause, since its messages keep growing with the queue. Dis
 | Writes of `wal.bounds` | 34.0 | 20 |
 | The last two together | 9.6 | 4 |
 
-We had blamed the claims and then `wal.bounds`. No single rule explains it, and the elections make one seed noisy. The pacer, which
-`57ca07e` had replaced, is untested. The test at 0.07 cores is now an expected failure with unchanged limits, and a copy at 0.13 guards what holds.
+We had blamed the claims and then `wal.bounds`. No single rule explained it, so the test at 0.07 cores was an expected failure for a while.
+
+Counting messages by kind, and tracing one pool, found the cause. With slower writes, a broker *receives* a demand within 300 ms, but *commits* its transfer
+1 to 6 s later. The echo proved delivery, so each member repeated its demand and its lease request for that whole time. The broker also repeated transfers
+that had not yet left its own outbox. `57ca07e` had both faults, but its commits were too fast to show them.
+
+A leader now reports the age of its oldest message that waits for a commit, in envelopes and in responses to probes. A repeat waits until the echo has passed
+the last copy by that age, and by the sender's own. An age under 25 ms counts as 0, so the unsaturated run is unchanged.
+
+| At 0.07 cores; 3.58 unsaturated | Messages, seeds 1 to 3 | Demands; lease requests; transfers, seed 1 | p99, s |
+| --- | --- | --- | --- |
+| Before | 15.0, 18.9, 18.2 | 4.0; 4.6; 1.8 | 14.0, 14.7, 15.9 |
+| Repeats wait for the peer's commit | 8.4, 8.7, 8.3 | 1.3; 1.8; 1.8 | 6.5, 8.3, 8.4 |
+| And for the sender's own | 5.6, 5.9, 6.3 | 0.95; 1.6; 0.89 | 5.8, 6.2, 7.9 |
+
+The test runs at 0.07 cores again, with its original limit. What remains is one request for an estimate per waiting request, and existence queries while a
+broker is suspected.
+
+**That margin was too small.** Once brokers stopped [dropping lease requests](placement.md), their responses added 0.6 messages. After unrelated changes had shifted the schedules, seeds 1 to 6
+cost 10.2, 6.8, 7.5, 8.5, 6.6 and 6.6, against a limit of 7.9. Most of the difference is pool notices inside a site, from 0.4 to 2.9 per response.

@@ -15,7 +15,7 @@ All four are one case: a shard may have lost commits. [The specification](../spe
 | The command drives each step and keeps no state | A coordinator shard | That could be the lost one. Each shard's phase says how to continue |
 | A fence starts a new term | Remove the peer from each volatile structure | A new term already does so, with the takeover wait |
 | A shard is frozen and settled as a whole | Pool by pool | A cart spans pools, and an absent id has none. One deficit now delays all pools |
-| Overdue holds expire at the import | Give each its TTL again | The shop has no record of expiries, so every resold hold would be a deficit |
+| An overdue hold gets its TTL again if its confirm or extension is unanswered, and otherwise expires | Restart all, or none | See [overdue holds](#overdue-holds) |
 | An added number in new ids | Wait for the settlement | No earlier incarnation can have decided such an id |
 
 A vouch no longer counts an empty disk, since a recovery now covers that case without a risk. It remains for disks that have lost nothing.
@@ -25,6 +25,7 @@ A vouch no longer counts an empty disk, since a recovery now covers that case wi
 - The origin's count kept a retired shard's decreases, which the new incarnation announced again. That made a false `sold_out`.
 - A log can end between two items of a cart's release. The first item was then returned twice.
 - A release without a response, imported in the file's order, could take the units of an acknowledged one.
+- An unanswered release was imported after one that had reported 0 units, so no response ever reported the units.
 - A halted replica kept its node from creating a new incarnation of another shard.
 
 ## Duration
@@ -42,8 +43,34 @@ One run each, with 40 dev nodes in five sites on eight shared cores, 80 ms round
 
 An open or close has no place in the file, because its stamp is unknown to the shop. An imported call's event gets a new id, so a consumer that had read the lost one sees both.
 
-The home's claim of a raise without a response is imported only to cover a deficit. A cancel of that id can then succeed although the origin has applied the raise.
-The history check reports that in about 1 of 400 `loss` seeds. A fix must ask the origin for its decision during the import.
+## Raises whose claim is lost
+
+At first, the home's claim of a raise without a response was imported only to cover a deficit. A cancel of that id could then succeed although the origin had minted, which the
+history check reported as a one-unit oversell in about 1 of 400 `loss` seeds. Reading the code showed three more cases of the kind:
+
+- The file lacks the raise, as under `--assume-sold`.
+- The raise had claim number 1, after a rejection, and only its home was lost. It was imported with number 0, so a retry **minted twice**, even if it had been acknowledged.
+- The mint step was delayed until after the import.
+
+Asking the origin about each raise of the file would have missed the first and the last. So each origin lists its mints by a scan of its record log, and refuses the claims of retired homes.
+A chain through the raises of each pool would avoid the scan, but needs a format change. Origins none of whose limits has changed are not scanned.
+
+## Overdue holds
+
+At first every overdue hold expired at the import. An outage outlasts a checkout's TTL, so every buyer who was paying lost the seats.
+
+| Rule | Effect |
+| --- | --- |
+| Restart every hold, and expire some to cover deficits | Abandoned holds, which are most, stay off sale for another TTL. Holds that the shop has seen expire return |
+| Apply the unanswered confirm | The shop may have refunded that buyer, and the units would stay sold |
+| Restart those with an unanswered confirm or extension (chosen) | These are the only holds that the outage has harmed. A shop that has given up does nothing, and they expire |
+
+A restart that only avoids a deficit is not enough. The hold may have expired and been resold, and would return on units that were freed later. No counter would be wrong, but the shop's
+history would show both orders at once. The file has no times, so the rule assumes that all lost grants preceded all lost releases. In a sudden loss, the abandoned holds of the
+first seconds cover those grants, and all later holds can restart.
+
+Five of about 300 `loss` seeds failed on the first version, which was wrongly blamed on that. They had applied an unanswered release to the overdue hold, whose replay then
+reported units that had been resold. Such a release is now left to its repeat.
 
 ## Review
 
@@ -60,10 +87,19 @@ during and just after a settlement. Each command was killed 20 to 50 times in a 
 | The replay of an imported extension or cart confirm ignored an earlier release | The recorded response is kept |
 | Each repeat of `recover --force` added a recovery | A pending one is continued |
 
-A file that lacks whole orders cannot be detected. A hold that becomes overdue during the outage expires even if the file shows an attempt to confirm it.
+A file that lacks whole orders cannot be detected.
 
-## Open: former machines can displace their successors
+## Former machines displaced their successors
 
-In one loaded run of `TestTwoDeadMachines`, two recovered shards had no leader for two minutes after both former machines had returned. The status showed a former machine's
-report under its successor's name. By reading, both use one node id, and a peer keeps the connection of whichever dialled last. Nothing was sold or lost.
-The handshake could refuse a node whose own address differs from the configured one. That is not built. The test now stops the former machines before it requires health, which is a weaker check.
+In one loaded run of `TestTwoDeadMachines`, two recovered shards had no leader for two minutes after both former machines had returned. Both processes use one node id, and a peer
+kept the connection of whichever dialled last. Nothing was sold or lost.
+
+| Option | Fault |
+| --- | --- |
+| Refuse a node whose own address differs from the configured one | It misses a former machine with the new file, and a DNS name that has moved. It refuses a healthy node while a new address is being copied |
+| Keep the first connection while it works | The former machine can be first |
+| Dial the configured address before accepting | Each restart waits for a second handshake, and a one-way link stops working |
+| Accept, then dial the configured address and compare random process ids (chosen) | One more handshake per peer and process. A former process can have the connection until that ends |
+
+A plain refusal would have been unsafe: a cut-off site learns of its retirement from its first contact, and `settle` is refused while a node hears from it. So a former process
+still exchanges the list of recoveries, and nothing else.

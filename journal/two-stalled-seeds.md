@@ -11,7 +11,7 @@ We suspected the stricter witness rules. But the oracle already permitted this s
 pointers, so it compared the applied index at the restore, not at the backup. It now copies the indexes.
 `TestRestoredFormerVoterAsOnlyWitnessNeedsAVouch` fails without that.
 
-## 24771: a snapshot in tiny chunks (still fails)
+## 24771: a snapshot in tiny chunks
 
 One voter was down, and the other follower needed a snapshot with 1.2 MB of records. The seed draws `ChunkBytes=765`, where the default is 1 MiB.
 The snapshot took 820 consecutive requests in 1.5 s, with no gap over 15 ms. Entries of up to 570 KB also travelled in fragments of 765 bytes.
@@ -23,6 +23,8 @@ The snapshot took 820 consecutive requests in 1.5 s, with no gap over 15 ms. Ent
 
 The oracle's limit of 2 s ignores the transfer's size. It is unchanged, because an exemption for every snapshot would hide a transfer that
 pauses or restarts. An allowance for each chunk that advances the transfer would not, but the simulator does not observe chunks.
+
+Urgent chunks [now grow](bug-stalls-of-new-seeds.md) instead.
 
 ## The watchdog depended on speed
 

@@ -18,8 +18,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
-	"github.com/escrowd/escrowd/internal/testing/loadgen"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
+	"github.com/escrowd/escrowd/internal/tools/loadgen"
 )
 
 const nodeCount = 3

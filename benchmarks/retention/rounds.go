@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
 )
 
 const (

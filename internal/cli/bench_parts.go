@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/escrowd/escrowd/internal/testing/bench"
-	"github.com/escrowd/escrowd/internal/testing/loadgen"
+	"github.com/escrowd/escrowd/internal/tools/bench"
+	"github.com/escrowd/escrowd/internal/tools/loadgen"
 )
 
 const defaultClockSkew = 10 * time.Millisecond

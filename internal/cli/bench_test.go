@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/testing/bench"
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/bench"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 // TestMain lets a dev cluster run the test binary as its nodes, and bench as its proxies.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/escrowd/escrowd/internal/server/node"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
 )
 
 // openFullPipe returns the write end of a pipe that is full, and that nothing reads.

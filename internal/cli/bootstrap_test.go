@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/testing/apitest"
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
 )
 
 // startInProcessNode runs a `serve` command line until stop is called.

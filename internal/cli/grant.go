@@ -36,6 +36,7 @@ func newGrantCommand() *cobra.Command {
 	create.Args = cobra.MinimumNArgs(2)
 	create.Flags().StringVar(&request.ID, "id", "", "request id, such as @fra:order-123 (default: a new one)")
 	create.Flags().DurationVar(&request.TTL, "ttl", 0, "hold the units for this long, unless they are confirmed")
+	create.Flags().StringVar(&request.Reference, "reference", "", "your own text, such as an order number, for reads, exports and events")
 
 	var release client.ReleaseRequest
 	releaseCommand := flags.addCommand(group, "release ID", "Return some or all of a grant's units", func(ctx context.Context, remote *remote, arguments []string) error {
@@ -128,6 +129,7 @@ func (remote *remote) printGrant(grant client.Grant, err error) error {
 
 func makeGrantTable(grants ...client.Grant) *table {
 	table := &table{header: "ID\tPOOL\tQUANTITY\tOUTCOME\tSTATE\tREMAINING\tEXPIRES"}
+	var references []string
 	for _, grant := range grants {
 		expiry := "-"
 		if !grant.ExpiresAt.IsZero() {
@@ -139,7 +141,9 @@ func makeGrantTable(grants ...client.Grant) *table {
 		}
 		for _, item := range items {
 			table.addRow(grant.ID, item.Pool, item.Quantity, grant.Outcome, grant.State, item.Remaining, expiry)
+			references = append(references, grant.Reference)
 		}
 	}
+	addNonZeroColumn(table, "REFERENCE", references, func(reference string) string { return reference })
 	return table
 }

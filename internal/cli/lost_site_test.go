@@ -11,8 +11,8 @@ import (
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
 )
 
 func TestPoolsOfLostSite(t *testing.T) {

@@ -99,9 +99,9 @@ func runProxy(ctx context.Context, options proxyOptions, logger *slog.Logger) er
 	signal.Notify(stopSignals, os.Interrupt, syscall.SIGTERM)
 	defer signal.Stop(stopSignals)
 	defer runtime.KeepAlive(make([]byte, heapBallastSize))
-	go threads.FollowLoad(ctx)
 
 	server := proxy.New(proxy.Config{Endpoints: options.urls, TLS: tlsConfig, AllowedHosts: options.allowedHosts, Logger: logger})
+	go threads.FollowLoad(ctx) // proxy.New must see the full thread count.
 	monitor := &http.Server{Handler: server.GetMonitorHandler(), ReadTimeout: monitorTimeout, WriteTimeout: monitorTimeout}
 	defer monitor.Close()
 	defer drainServer(server.Shutdown, logger)

@@ -22,7 +22,7 @@ import (
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/server/node"
 	"github.com/escrowd/escrowd/internal/server/transport/emulation"
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
 )
 
 const (

@@ -34,9 +34,10 @@ func printTables(output io.Writer, tables ...*table) error {
 	return writer.Flush()
 }
 
-// addNonZeroColumn appends a column, unless all its values are 0. items has one element for each row.
-func addNonZeroColumn[Item any](table *table, name string, items []Item, getValue func(Item) int64) {
-	if slices.ContainsFunc(items, func(item Item) bool { return getValue(item) != 0 }) {
+// addNonZeroColumn appends a column, unless all its values are zero. items has one element for each row.
+func addNonZeroColumn[Item any, Value comparable](table *table, name string, items []Item, getValue func(Item) Value) {
+	var zero Value
+	if slices.ContainsFunc(items, func(item Item) bool { return getValue(item) != zero }) {
 		table.header += "\t" + name
 		for index, item := range items {
 			table.rows[index] = append(table.rows[index], getValue(item))

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/testing/bench"
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
-	"github.com/escrowd/escrowd/internal/testing/workload"
+	"github.com/escrowd/escrowd/internal/tools/bench"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
+	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 // findWatermarkPath returns the file that the first node of the cluster in directory has mapped.

@@ -135,8 +135,9 @@ func TestSlowShardIsShedWithoutAffectingOthers(t *testing.T) {
 	}
 	submitGrants(2*time.Second, slowToken, "@iad:1", 1000)
 	submitGrants(2*time.Second, healthyToken, "@sin:1", 1000)
+	engine.Submit(Time{Monotonic: 2 * time.Second}, healthyToken, &protocol.Request{Operation: protocol.OperationConfirm, ID: "@iad:1"})
 	if refusalCounts[slowToken] != 1000+backlogCount-minAdmissionLimit || refusalCounts[healthyToken] != 0 || engine.GetAdmissionLimit() != maxActiveCalls {
-		t.Errorf("refusalCounts=%v nodeLimit=%d, expected refusals only for the slow shard", refusalCounts, engine.GetAdmissionLimit())
+		t.Errorf("refusalCounts=%v nodeLimit=%d, expected refusals only for the grants of the slow shard", refusalCounts, engine.GetAdmissionLimit())
 	}
 }
 

@@ -17,6 +17,8 @@ type route struct {
 	routeProbe
 	// deliveredThrough is the send time of the last message that the leader is known to have received.
 	deliveredThrough time.Duration
+	// respondedThrough is that of the last one whose response, if it has any, no longer waits for a commit.
+	respondedThrough time.Duration
 	// echoedTime is the value for protocol.Envelope.EchoedTime.
 	echoedTime time.Duration
 	// hasStarted is set once a leader has reported that the shard is serving or halted.
@@ -79,8 +81,11 @@ func (directory *directory) handleNotice(notice protocol.LeaderNotice) {
 }
 
 // recordDelivery reports whether sentAt is news. A time in the future is from an earlier process.
-func (route *route) recordDelivery(now, sentAt time.Duration) bool {
-	if sentAt <= route.deliveredThrough || sentAt > now {
+func (route *route) recordDelivery(now, sentAt, outputDelay time.Duration) bool {
+	if sentAt > now {
+		return false
+	}
+	if route.respondedThrough = max(route.respondedThrough, sentAt-outputDelay); sentAt <= route.deliveredThrough {
 		return false
 	}
 	route.deliveredThrough, route.roundTrip = sentAt, min(route.roundTrip, now-sentAt)
@@ -90,7 +95,7 @@ func (route *route) recordDelivery(now, sentAt time.Duration) bool {
 // recordRoundTrip handles a notice in the response to a query that was sent at queriedAt.
 func (directory *directory) recordRoundTrip(notice protocol.LeaderNotice, queriedAt time.Duration) {
 	now, route := directory.engine.now.Monotonic, directory.routes[notice.Shard]
-	if route != nil && notice.IsServing && notice.Node == route.node && route.recordDelivery(now, queriedAt) {
+	if route != nil && notice.IsServing && notice.Node == route.node && route.recordDelivery(now, queriedAt, notice.OutputDelay) {
 		route.roundTrip = min(now-queriedAt, maxLeaderRoundTrip)
 		route.roundTripExpiresAt = now + 2*route.roundTrip
 	}
@@ -101,7 +106,7 @@ func (directory *directory) handleEnvelope(from topology.NodeID, envelope *proto
 		return
 	}
 	route := directory.getRoute(envelope.From)
-	isReply := route.recordDelivery(directory.engine.now.Monotonic, envelope.EchoedTime)
+	isReply := route.recordDelivery(directory.engine.now.Monotonic, envelope.EchoedTime, envelope.OutputDelay)
 	directory.handleNotice(protocol.LeaderNotice{Shard: envelope.From, Node: from, Term: envelope.Term, IsServing: isReply})
 	if envelope.Term == route.term {
 		route.echoedTime = envelope.SentAt
@@ -114,6 +119,7 @@ func (directory *directory) describeLeader(shard topology.ShardID) protocol.Lead
 	if leader := engine.findLeader(shard); leader != nil {
 		return protocol.LeaderNotice{
 			Shard: shard, Node: engine.config.Node, Term: leader.leadership.GetTerm(), IsServing: leader.IsServing(), IsHalted: leader.IsHalted(),
+			OutputDelay: leader.GetOutputDelay(engine.now.Monotonic),
 		}
 	}
 	if node, term, found := engine.replicas.GetLeader(shard); found && node != engine.config.Node {

@@ -34,6 +34,10 @@ func (engine *Engine) readEvents(leader *leader, caller allocator.Caller, query 
 		page.HasMore = ledger.GetEventOffset(page.NextPosition) < length
 		respond(&protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Events: page, MapVersion: mapVersion}})
 	}
+	if query.Position == protocol.EndPosition {
+		respondWithPage(&protocol.EventPage{NextPosition: logStarts.GetEndPosition(length)}, nil)
+		return
+	}
 	if offset > length || !isKnown { // The reader has been to a newer leader.
 		respond(&protocol.Response{Code: protocol.CodeHomeUnreachable})
 		return

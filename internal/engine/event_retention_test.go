@@ -51,7 +51,7 @@ func TestEventsOfADeletedPoolLastForTheRetention(t *testing.T) {
 		node.execute(protocol.Request{Operation: protocol.OperationDeletePool, Pool: pool, Query: &protocol.Query{Force: true}})
 		node.advanceTime(retention * 4 / 10)
 	}
-	endPosition := expectEvents(0, "granted first", "granted second")
+	endPosition := expectEvents(0, "created first", "granted first", "deleted first", "created second", "granted second", "deleted second")
 	recordCount, wallMillis := node.engine.GetStatus().Storage.RecordCount, node.now.WallMillis
 	closeNode()
 
@@ -59,7 +59,7 @@ func TestEventsOfADeletedPoolLastForTheRetention(t *testing.T) {
 	defer closeNode()
 	node.engine.config.Cluster.EventRetention, node.now.WallMillis = retention, wallMillis
 	node.advanceTime(retention * 4 / 10)
-	expectEvents(0, "purged first", "granted second")
+	expectEvents(0, "purged first", "created second", "granted second", "deleted second")
 	expectEvents(endPosition)
 	if status := node.engine.GetStatus(); status.Counters.Compactions != 1 || status.Storage.RecordCount >= recordCount {
 		t.Errorf("compactions=%d recordCount=%d, expected one compaction and under %d records", status.Counters.Compactions, status.Storage.RecordCount, recordCount)
@@ -108,7 +108,7 @@ func TestRestartJustAfterADeletionKeepsItsRetention(t *testing.T) {
 	node, closeNode = openSingleNode(t, path)
 	defer closeNode()
 	node.engine.config.Cluster.EventRetention = retention
-	for _, expected := range [][]string{nil, {"purged show"}} {
+	for _, expected := range [][]string{{"created show", "deleted show"}, {"purged show"}} {
 		node.advanceTime(retention * 3 / 4)
 		if actual, _ := node.readEvents(0); !slices.Equal(actual, expected) {
 			t.Errorf("events=%q, expected %q", actual, expected)

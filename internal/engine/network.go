@@ -55,6 +55,9 @@ func (network network) SendEnvelope(envelope *protocol.Envelope) {
 	}
 	if route.node != network.config.Node {
 		envelope.SentAt, envelope.EchoedTime = network.now.Monotonic, route.echoedTime
+		if sender := network.findLeader(envelope.From); sender != nil {
+			envelope.OutputDelay = sender.GetOutputDelay(network.now.Monotonic)
+		}
 		network.counters.RebalanceMessages += uint64(envelope.CountItems())
 		packet := network.packets.getPacket(route.node)
 		packet.Envelopes = append(packet.Envelopes, *envelope)
@@ -79,9 +82,12 @@ func (network network) GetLeaderTerm(shard topology.ShardID) uint64 {
 
 func (network network) ConfirmDelivery(shard topology.ShardID, sentAt time.Duration) bool {
 	route := network.directory.getRoute(shard)
-	if route.deliveredThrough >= sentAt || network.findLeader(shard) != nil {
+	if route.respondedThrough >= sentAt || network.findLeader(shard) != nil {
 		// A slow leader also needs longer to commit its response.
 		return network.now.Monotonic >= sentAt+min(3*network.directory.getExcessDelay(route), 2*maxLeaderRoundTrip)
+	}
+	if route.deliveredThrough >= sentAt {
+		sentAt = network.now.Monotonic // The leader has responded since, so the elapsed time is no evidence against it.
 	}
 	network.directory.expectReplySince(route, sentAt)
 	return false

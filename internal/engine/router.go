@@ -131,7 +131,7 @@ func (router *router) startCallWithOptions(token uint64, request *protocol.Reque
 	now, home := engine.now.Monotonic, engine.directory.getRoute(shard)
 	// Calls without an id are few, and keep pool status and audits working under overload.
 	isMeasured := request.ID != ""
-	if !router.activeSlots.HasRoom(home) || isMeasured && home.pendingCount >= home.admission.getLimit(now) {
+	if !router.activeSlots.HasRoom(home) || isMeasured && home.pendingCount >= request.Operation.GetClass().ScaleLimit(home.admission.getLimit(now)) {
 		engine.config.Respond(token, &protocol.Response{Code: protocol.CodeOverloaded})
 		return
 	}

@@ -53,15 +53,10 @@ func TestAtomicFileDetectsEveryBitFlip(t *testing.T) {
 }
 
 func TestUnknownVersionIsNotCorruption(t *testing.T) {
-	fs, executor := disk.NewMemoryFS(), &disk.QueueExecutor{}
+	fs := disk.NewMemoryFS()
 	storagetest.WriteFile(t, fs, "state", EncodeFileHeader(AtomicFileMagic, FormatVersion+1))
-	storagetest.WriteFile(t, fs, formatSegmentName(1), EncodeFileHeader(WALMagic, FormatVersion+1))
-	_, fileErr := ReadAtomicFile(fs, "state")
-	_, _, walErr := OpenWAL(fs, executor, WALOptions{KeepValidPrefix: true}, nil)
-	for _, err := range []error{fileErr, walErr} {
-		if !errors.Is(err, ErrUnsupportedVersion) || errors.Is(err, ErrCorrupt) {
-			t.Errorf("error=%v, expected only ErrUnsupportedVersion", err)
-		}
+	if _, err := ReadAtomicFile(fs, "state"); !errors.Is(err, ErrUnsupportedVersion) || errors.Is(err, ErrCorrupt) {
+		t.Errorf("error=%v, expected only ErrUnsupportedVersion", err)
 	}
 }
 

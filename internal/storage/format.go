@@ -1,9 +1,6 @@
-// Package storage has a node's write-ahead log and atomically replaced files, and the headers, checksums and errors
-// that they share with package recordlog. docs/formats.md specifies their bytes. A power loss can garble every block of
-// an unsynced write, so no write or truncation touches a block that holds the only copy of durable data.
-//
-// Both packages are deterministic given a disk.FS and a disk.Executor. Methods of WAL, and their callbacks, run on the
-// caller's event loop.
+// Package storage has atomically replaced files, and the headers, checksums and errors that they share with packages
+// wal and recordlog. docs/formats.md specifies their bytes. A power loss can garble every block of an unsynced write,
+// so no write or truncation touches a block that holds the only copy of durable data.
 package storage
 
 import (

@@ -35,7 +35,8 @@ func QuarantineFiles(fs disk.FS, names ...string) error {
 	return err
 }
 
-func copyToQuarantine(fs disk.FS, name string) error {
+// CopyToQuarantine durably copies name to a quarantined file. It blocks.
+func CopyToQuarantine(fs disk.FS, name string) error {
 	data, err := ReadFile(fs, name)
 	if err != nil {
 		return err
@@ -45,17 +46,6 @@ func copyToQuarantine(fs disk.FS, name string) error {
 		return err
 	}
 	return ReplaceFile(fs, name+findQuarantineSuffix(names, name), "copy"+TemporarySuffix, func(file disk.File) error { return WriteBulk(file, data, 0) })
-}
-
-// CopyToQuarantine preserves the replayed records, for a caller that could not use all of them. It blocks, and must
-// directly follow OpenWAL.
-func (w *WAL) CopyToQuarantine() error {
-	for _, replayed := range w.segments[:len(w.segments)-1] {
-		if err := copyToQuarantine(w.fs, formatSegmentName(replayed.number)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // RemoveQuarantinedFiles deletes the quarantined files whose names start with prefix. It blocks.

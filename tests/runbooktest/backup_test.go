@@ -72,3 +72,16 @@ func TestRemotelyDurableWritesSurviveLostSite(t *testing.T) {
 	f.waitUntilHealthy()
 	f.requireResult(f.runAsOperator("escrowd grant get @fra:paid; escrowd grant get @fra:proxied"), 0, "granted confirmed 2", "granted confirmed 3")
 }
+
+func TestBackupFollowsTheOtherShardsWhileASiteIsLost(t *testing.T) {
+	f := startFixture(t)
+	f.load.isOutage.Store(true)
+	f.powerOff(fraNodes...)
+	// The timeout exceeds stepTimeout, so the second grant is saved only if no pass waits for the lost shards.
+	f.requireResult(f.runAsOperator(`escrowd cluster backup ../backup --follow --timeout 1h &
+		trap "kill $!" EXIT
+		for id in first-followed second-followed; do
+			ESCROWD_URL=https://127.0.2.1:7400 escrowd grant create show-1 1 --id @iad:$id
+			until grep -rqs $id ../backup; do kill -0 $!; sleep 0.1; done
+		done`), 0)
+}

@@ -43,7 +43,7 @@ func (f *fixture) replaceLostSite() {
 }
 
 // startFormerMachines boots the replaced hosts of fra's nodes, with their old directories and configuration. It checks that they
-// sell nothing, and then stops them as the status advises, because they can displace their successors: see docs/known-issues.md.
+// sell nothing. They run until the test ends.
 func (f *fixture) startFormerMachines(nodeIndexes ...int) {
 	f.t.Helper()
 	for _, index := range nodeIndexes {
@@ -53,10 +53,10 @@ func (f *fixture) startFormerMachines(nodeIndexes ...int) {
 		successor, _ := f.processes.LoadAndDelete(name)
 		f.requireNoError(f.startUnit(host, name))
 		former, _ := f.processes.Swap(name, successor)
-		defer func() {
+		f.t.Cleanup(func() {
 			_ = former.(*process).Kill() // It may have exited.
 			<-former.(*process).exited
-		}()
+		})
 	}
 	for _, index := range nodeIndexes {
 		f.waitForResult(fmt.Sprintf(`curl -sS --cacert "$ESCROWD_CA_FILE" -H "Authorization: Bearer $ESCROWD_TOKEN" `+

@@ -27,9 +27,11 @@ var nextVersion = protocol.SupportedVersions.Max + 1
 
 // extendedStructs lists the structs to which the next release appends a field, by package under internal.
 var extendedStructs = map[string][]string{
-	"cluster/protocol":  {"Packet", "Request", "Response", "Envelope", "Transfer", "LeaseGrant", "NodeReport"},
-	"replication/shard": {"envelope", "raftMessage", "logRecord", "checkpoint", "entry", "watermark", "witnessMessage", "pollAnswer"},
-	"escrow/ledger":     {"PoolRow", "LinkRow", "Record"},
+	"cluster/protocol":     {"Packet", "Request", "Response", "Envelope", "Transfer", "LeaseGrant", "NodeReport"},
+	"replication/shard":    {"envelope", "raftMessage", "logRecord", "checkpoint", "watermark", "witnessMessage"},
+	"replication/raftnode": {"Entry"},
+	"replication/recovery": {"PollResponse"},
+	"escrow/ledger":        {"PoolRow", "LinkRow", "Record"},
 }
 
 // sourceOverlay holds edited copies of source files, by the absolute path of the original.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/storage/disk"
-	"github.com/escrowd/escrowd/internal/testing/devcluster"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
 )
 
 // releaseCommits are by disk format. The test needs a clone that has them.

@@ -5,6 +5,9 @@ package protocol
 //msgp:replace EventType with:uint8
 //msgp:limit arrays:16777216
 
+// EndPosition asks for an empty page at the end of a shard's feed.
+const EndPosition = 1<<64 - 1
+
 // Event is one committed change to one pool.
 type Event struct {
 	// Position identifies the event in its shard, and rises in the order of commits.
@@ -20,6 +23,14 @@ type Event struct {
 	// IsUnverified marks a raise of disk format 1 or 2, which is an event only if OperationVerifyRaise confirms its Claim.
 	IsUnverified bool
 	Claim        uint32
+	// ItemPool is set for a release without an id that names one item of a cart.
+	ItemPool string
+	// These describe the grant.
+	Reference, Channel string
+	ExpiresAtMillis    int64
+	PreviousState      State
+	// Sale is in force after a lifecycle event.
+	Sale SaleStatus
 }
 
 // EventPage is the response to OperationReadEvents.

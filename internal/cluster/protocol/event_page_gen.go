@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, z.Position)
 	o = msgp.AppendUint8(o, uint8(z.Type))
 	o = msgp.AppendInt64(o, z.TimeMillis)
@@ -25,6 +25,20 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.ChangeID)
 	o = msgp.AppendBool(o, z.IsUnverified)
 	o = msgp.AppendUint32(o, z.Claim)
+	o = msgp.AppendString(o, z.ItemPool)
+	o = msgp.AppendString(o, z.Reference)
+	o = msgp.AppendString(o, z.Channel)
+	o = msgp.AppendInt64(o, z.ExpiresAtMillis)
+	o, err = z.PreviousState.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "PreviousState")
+		return
+	}
+	o, err = z.Sale.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Sale")
+		return
+	}
 	return
 }
 
@@ -113,6 +127,54 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ItemPool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ItemPool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Reference, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reference")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Channel, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Channel")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExpiresAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiresAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.PreviousState.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousState")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Sale.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sale")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -127,7 +189,7 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Event) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.StringPrefixSize + len(z.GrantID) + msgp.StringPrefixSize + len(z.ChangeID) + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.StringPrefixSize + len(z.GrantID) + msgp.StringPrefixSize + len(z.ChangeID) + msgp.BoolSize + msgp.Uint32Size + msgp.StringPrefixSize + len(z.ItemPool) + msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel) + msgp.Int64Size + z.PreviousState.Msgsize() + z.Sale.Msgsize()
 	return
 }
 

@@ -91,6 +91,8 @@ type LeaderNotice struct {
 	IsServing bool
 	// IsHalted is set instead if the sender leads a shard that will never serve again.
 	IsHalted bool
+	// OutputDelay is as in Envelope.
+	OutputDelay time.Duration
 }
 
 // Envelope batches the messages from one shard's leader to another's, across pools.
@@ -123,6 +125,8 @@ type Envelope struct {
 	ToRecoveryNumber uint32
 
 	Placements []PlacementMessage
+	// OutputDelay is the age of the sender's oldest message that still waits for a commit. It is 0 unless commits are slow.
+	OutputDelay time.Duration
 }
 
 // CountItems returns the number of per-pool messages in the envelope.

@@ -34,6 +34,7 @@ var operationProperties = [1 << 8]OperationProperties{
 	OperationPlacePool:     {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationClosePool:     {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationReadPools:     {Executor: ExecutorQueriedShard, RequiresQuery: true},
+	OperationReadChanges:   {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationListGrants:    {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationReadEvents:    {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationVerifyRaise:   {Executor: ExecutorOrigin, RequiresQuery: true},

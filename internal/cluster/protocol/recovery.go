@@ -76,6 +76,7 @@ const (
 	RecoveryStepSeal         RecoveryStep = 16
 	RecoveryStepSettle       RecoveryStep = 17 // Settlements
 	RecoveryStepActivate     RecoveryStep = 18
+	RecoveryStepListRaises   RecoveryStep = 19 // Cursor
 	RecoveryStepReadUpdate   RecoveryStep = 30 // Log, CompactedGeneration; executed by the shard's node, for a backup
 )
 
@@ -119,6 +120,8 @@ type RecoveryReport struct {
 	HolderRecords []HolderRecord
 	IsMismatch    bool
 	Update        *LogUpdate
+	// Raises were minted at this shard for the ids of recovered homes. Each has its Query.Claim.
+	Raises []ImportedCall
 }
 
 // StoredLog describes the committed record log of one incarnation, up to the end of a batch.
@@ -167,6 +170,7 @@ const (
 	HoldExpireIfDue HoldAction = iota
 	HoldExpire
 	HoldConfirm
+	HoldRestartTTL // The hold lasts at least its TTL from now on, even if it is overdue.
 )
 
 // Import holds the acknowledged writes on one id, in the order in which they are applied.
@@ -214,4 +218,8 @@ type ImportResult struct {
 	HeldUntilMillis int64
 	// Claim is that of a raise.
 	Claim uint32
+	// IsOverdue says that HeldUntilMillis has passed on the shard's wall clock.
+	IsOverdue bool
+	// ReturnedItems is parallel to Items. Quantity sums the increases of RetiredUnits, and Remaining is what the calls have left of a hold.
+	ReturnedItems []Item
 }

@@ -190,8 +190,8 @@ func (z *Import) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Conflict)
 	o = msgp.AppendInt(o, z.CallIndex)
 	o = msgp.AppendInt(o, z.AddedCount)
@@ -205,6 +205,15 @@ func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.HeldUntilMillis)
 	o = msgp.AppendUint32(o, z.Claim)
+	o = msgp.AppendBool(o, z.IsOverdue)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReturnedItems)))
+	for za0002 := range z.ReturnedItems {
+		o, err = z.ReturnedItems[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ReturnedItems", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -282,6 +291,39 @@ func (z *ImportResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsOverdue, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOverdue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReturnedItems")
+			return
+		}
+		if zb0003 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ReturnedItems) >= int(zb0003) {
+			z.ReturnedItems = (z.ReturnedItems)[:zb0003]
+		} else {
+			z.ReturnedItems = make([]Item, zb0003)
+		}
+		for za0002 := range z.ReturnedItems {
+			bts, err = z.ReturnedItems[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReturnedItems", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -300,7 +342,10 @@ func (z *ImportResult) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Uint32Size
+	s += msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.ReturnedItems {
+		s += z.ReturnedItems[za0002].Msgsize()
+	}
 	return
 }
 
@@ -569,8 +614,8 @@ func (z *RecoveryPool) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendString(o, z.Problem)
 	o = msgp.AppendBool(o, z.IsFinal)
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
@@ -631,6 +676,25 @@ func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Update")
 			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Raises)))
+	for za0007 := range z.Raises {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Raises[za0007].Request.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Raises", za0007, "Request")
+			return
+		}
+		if z.Raises[za0007].Response == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Raises[za0007].Response.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Raises", za0007, "Response")
+				return
+			}
 		}
 	}
 	return
@@ -910,6 +974,68 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Raises")
+			return
+		}
+		if zb0011 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Raises) >= int(zb0011) {
+			z.Raises = (z.Raises)[:zb0011]
+		} else {
+			z.Raises = make([]ImportedCall, zb0011)
+		}
+		for za0007 := range z.Raises {
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Raises", za0007)
+				return
+			}
+			for zb0012 > 0 {
+				bts, err = z.Raises[za0007].Request.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Raises", za0007, "Request")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Raises[za0007].Response = nil
+				} else {
+					if z.Raises[za0007].Response == nil {
+						z.Raises[za0007].Response = new(Response)
+					}
+					bts, err = z.Raises[za0007].Response.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Raises", za0007, "Response")
+						return
+					}
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				for ; zb0012 > 0; zb0012-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -949,6 +1075,15 @@ func (z *RecoveryReport) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Update.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0007 := range z.Raises {
+		s += 1 + z.Raises[za0007].Request.Msgsize()
+		if z.Raises[za0007].Response == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Raises[za0007].Response.Msgsize()
+		}
 	}
 	return
 }

@@ -31,7 +31,7 @@ const (
 	OperationDeletePool    Operation = 8  // Pool, Query.Force, Query.DeletionKey, Query.Rejection
 	OperationReadPools     Operation = 9  // Query.Shard, Query.Pools, Query.Cursor, Query.IncludeLinks
 	OperationListGrants    Operation = 10 // Query.Shard, Pool, Query.Cursor
-	OperationReadSite      Operation = 11 // Query.Shard, Query.Pools, Query.Cursor, Query.Force, Query.AuditID; executed by the shard's node
+	OperationReadSite      Operation = 11 // Query.Shard, and Query.Since or Query.AuditID with their parameters; executed by the shard's node
 	OperationIncreaseLimit Operation = 12 // Internal second step of a raise: ID, Pool, Quantity, Query.Claim.
 	OperationHandoff       Operation = 13 // Internal to a shard: another shard's release.
 	OperationExpire        Operation = 14 // Internal to a shard: ID.
@@ -42,6 +42,7 @@ const (
 	OperationPlacePool     Operation = 22 // Pool, Query.Shard, Query.SaleCallID, Query.SiteWeights (empty for automatic placement)
 	OperationReadEvents    Operation = 30 // Query.Shard, Query.Position, Query.PageSize; executed by the shard's node
 	OperationVerifyRaise   Operation = 31 // ID, Pool, Query.Claim of an unverified Event; executed by the origin's node
+	OperationReadChanges   Operation = 35 // Query.Shard, Query.Since
 
 	OperationRecoverShard Operation = 40 // Query.Shard, Query.Recovery
 	OperationRecoverNode  Operation = 41 // Query.Recovery; executed by the node that takes the request
@@ -62,6 +63,8 @@ type Request struct {
 	IfHeld bool
 	// IsRemote delays the response until another site has synced the result. It is no part of the request's identity.
 	IsRemote bool
+	// Reference is the caller's own text for a grant, and Channel selects the windows of a Schedule in which it is sold.
+	Reference, Channel string
 }
 
 // ListItems returns the items of a cart, or the only item of any other request.
@@ -112,13 +115,17 @@ type Query struct {
 	// SaleCallID is scoped to the pool.
 	SaleCallID    string
 	OpensAtMillis int64
-	// SelectsBusiest restricts a page of pools to each shard's few with the highest AttemptRate.
-	SelectsBusiest bool
-	// Position is 0, or a position in the shard's event feed.
+	// SumsAllSites makes OperationReadSite return the changes of the cluster's totals, and not those of the site's.
+	SumsAllSites bool
+	// Position is 0, EndPosition, or a position in the shard's event feed.
 	Position uint64
 	// DeletionKey is scoped to the pool and to Force. All deletions without a key share "".
 	DeletionKey string
 	Recovery    *RecoveryRequest
+	// ClaimRecoveryNumber accompanies Claim.
+	ClaimRecoveryNumber uint32
+	// Since requests a page of changes.
+	Since *ChangePosition
 }
 
 // Code is the result of a Request.
@@ -173,6 +180,8 @@ type Response struct {
 	Report   *Report
 	// GrantState is the current state, beside a replayed grant, confirm or extension.
 	GrantState State
+	// ClaimRecoveryNumber names the incarnation of the home that has saved Claim.
+	ClaimRecoveryNumber uint32
 }
 
 // Routing holds hints on where new ids should go in the deciding site. See package affinity.
@@ -217,6 +226,8 @@ type Grant struct {
 	State           State
 	// Cart is set for a grant over several pools. Quantity and Remaining are then sums, unless Pool selects an item.
 	Cart *Cart
+	// These are as in the Request.
+	Reference, Channel string
 }
 
 // Report is one page of the response to OperationReadPools or OperationListGrants.
@@ -226,8 +237,7 @@ type Report struct {
 	Grants []Grant
 	// NextCursor is "" on the last page.
 	NextCursor string
-	// AgeMillis and Incomplete describe the cached sums in a response to OperationReadSite.
-	AgeMillis  int64
+	// Incomplete is set if a page of OperationReadSite lacks a shard.
 	Incomplete bool
 	// PendingSites is set only by a deletion that is saved but unfinished. It names the sites that may still sell.
 	PendingSites []string
@@ -237,6 +247,8 @@ type Report struct {
 	// MapVersion is a version of the cluster map that has every shard that had served when the report was made.
 	MapVersion uint32
 	Recovery   *RecoveryReport
+	// Changes is set if Query.Since is.
+	Changes *ChangePage
 }
 
 // AuditSum is the audit of one pool on a set of shards. The sums of disjoint sets can be added.

@@ -358,8 +358,8 @@ func (z Code) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Quantity)
@@ -381,6 +381,8 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.Cart.Items[za0001].Remaining)
 		}
 	}
+	o = msgp.AppendString(o, z.Reference)
+	o = msgp.AppendString(o, z.Channel)
 	return
 }
 
@@ -545,6 +547,22 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reference, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reference")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Channel, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Channel")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -568,6 +586,7 @@ func (z *Grant) Msgsize() (s int) {
 			s += 1 + msgp.StringPrefixSize + len(z.Cart.Items[za0001].Pool) + msgp.Int64Size + msgp.Int64Size
 		}
 	}
+	s += msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel)
 	return
 }
 
@@ -1086,8 +1105,8 @@ func (z *PoolCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -1108,7 +1127,7 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.PageSize)
 	o = msgp.AppendString(o, z.SaleCallID)
 	o = msgp.AppendInt64(o, z.OpensAtMillis)
-	o = msgp.AppendBool(o, z.SelectsBusiest)
+	o = msgp.AppendBool(o, z.SumsAllSites)
 	o = msgp.AppendUint64(o, z.Position)
 	o = msgp.AppendString(o, z.DeletionKey)
 	if z.Recovery == nil {
@@ -1117,6 +1136,16 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Recovery.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Recovery")
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, z.ClaimRecoveryNumber)
+	if z.Since == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Since.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
 			return
 		}
 	}
@@ -1286,9 +1315,9 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SelectsBusiest, bts, err = msgp.ReadBoolBytes(bts)
+		z.SumsAllSites, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SelectsBusiest")
+			err = msgp.WrapError(err, "SumsAllSites")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1329,6 +1358,33 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClaimRecoveryNumber, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClaimRecoveryNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Since = nil
+		} else {
+			if z.Since == nil {
+				z.Since = new(ChangePosition)
+			}
+			bts, err = z.Since.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Since")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1352,6 +1408,12 @@ func (z *Query) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Recovery.Msgsize()
+	}
+	s += msgp.Uint32Size
+	if z.Since == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Since.Msgsize()
 	}
 	return
 }
@@ -1378,7 +1440,6 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.NextCursor)
-	o = msgp.AppendInt64(o, z.AgeMillis)
 	o = msgp.AppendBool(o, z.Incomplete)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PendingSites)))
 	for za0003 := range z.PendingSites {
@@ -1408,6 +1469,15 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Recovery.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Recovery")
+			return
+		}
+	}
+	if z.Changes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Changes.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes")
 			return
 		}
 	}
@@ -1476,14 +1546,6 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.NextCursor, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "NextCursor")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.AgeMillis, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "AgeMillis")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1593,6 +1655,25 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Changes = nil
+		} else {
+			if z.Changes == nil {
+				z.Changes = new(ChangePage)
+			}
+			bts, err = z.Changes.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1615,7 +1696,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.Grants {
 		s += z.Grants[za0002].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.NextCursor) + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s += msgp.StringPrefixSize + len(z.NextCursor) + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0003 := range z.PendingSites {
 		s += msgp.StringPrefixSize + len(z.PendingSites[za0003])
 	}
@@ -1634,14 +1715,19 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.Recovery.Msgsize()
 	}
+	if z.Changes == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Changes.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Pool)
@@ -1673,6 +1759,8 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IfHeld)
 	o = msgp.AppendBool(o, z.IsRemote)
+	o = msgp.AppendString(o, z.Reference)
+	o = msgp.AppendString(o, z.Channel)
 	return
 }
 
@@ -1860,6 +1948,22 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reference, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reference")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Channel, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Channel")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1888,15 +1992,15 @@ func (z *Request) Msgsize() (s int) {
 			s += 1 + msgp.StringPrefixSize + len(z.Cart.Items[za0001].Pool) + msgp.Int64Size + msgp.Int64Size
 		}
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Code))
 	o = msgp.AppendBool(o, z.Replayed)
 	// array header, size 2
@@ -1920,6 +2024,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.GrantState))
+	o = msgp.AppendUint32(o, z.ClaimRecoveryNumber)
 	return
 }
 
@@ -2041,6 +2146,14 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClaimRecoveryNumber, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClaimRecoveryNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2061,7 +2174,7 @@ func (z *Response) Msgsize() (s int) {
 	} else {
 		s += z.Report.Msgsize()
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.Uint32Size
 	return
 }
 

@@ -45,6 +45,8 @@ type SaleCall struct {
 	// IsPlacement marks a call that neither opens nor closes. Its SiteWeights are by site index, and empty for automatic placement.
 	IsPlacement bool
 	SiteWeights []int64
+	// ID is kept only while the call decides when the pool is open, for its event.
+	ID string
 }
 
 // MakeSaleCall returns the parameters of a request, without an id or a stamp.
@@ -107,6 +109,16 @@ func (sale *Sale) ListCallsInForce() (calls []SaleCall) {
 	return calls
 }
 
+// DropSupersededIDs bounds the size of a Sale that is not shared yet.
+func (sale *Sale) DropSupersededIDs() {
+	lastCall := sale.findLastCall(false)
+	for index := range sale.Calls {
+		if call := &sale.Calls[index]; call != lastCall {
+			call.ID = ""
+		}
+	}
+}
+
 func (sale *Sale) findLastCall(isPlacement bool) *SaleCall {
 	for index := len(sale.Calls) - 1; index >= 0; index-- {
 		if sale.Calls[index].IsPlacement == isPlacement {
@@ -122,6 +134,26 @@ func (status SaleStatus) GetClosedUntilMillis() int64 {
 		return math.MaxInt64
 	}
 	return status.OpensAtMillis
+}
+
+// HasSameCause reports whether both statuses come from one call, whatever its stamps, or from one opens_at.
+func (status SaleStatus) HasSameCause(other SaleStatus) bool {
+	if status.LastCall == nil || other.LastCall == nil {
+		return status == other
+	}
+	return status.LastCall.IDHash == other.LastCall.IDHash && status.LastCall.HasSameParameters(*other.LastCall)
+}
+
+// GetEventType returns the type of the event that puts the status in force after the creation.
+func (status SaleStatus) GetEventType() EventType {
+	switch {
+	case status.LastCall == nil:
+		return EventScheduled
+	case status.LastCall.IsOpen:
+		return EventOpened
+	default:
+		return EventClosed
+	}
 }
 
 // Merge returns the newer of two shards' statuses.

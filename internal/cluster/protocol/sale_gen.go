@@ -125,8 +125,8 @@ func (z *Sale) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaleCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBytes(o, (z.IDHash)[:])
 	o = msgp.AppendInt64(o, z.TimeMillis)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
@@ -137,6 +137,7 @@ func (z *SaleCall) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.SiteWeights {
 		o = msgp.AppendInt64(o, z.SiteWeights[za0002])
 	}
+	o = msgp.AppendString(o, z.ID)
 	return
 }
 
@@ -226,6 +227,14 @@ func (z *SaleCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -240,7 +249,7 @@ func (z *SaleCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SaleCall) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size))
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.ID)
 	return
 }
 

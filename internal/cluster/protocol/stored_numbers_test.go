@@ -21,6 +21,7 @@ func TestStoredNumbersAreThoseOfReleasedFormats(t *testing.T) {
 		CodePoolInUse, CodeInvalidRequest, CodeUnsafeName, CodeRightsUnreachable, CodeHomeUnreachable, CodeOverloaded, CodeTimeout,
 		CodeConfirmed, CodePoolRequired, CodePoolNotInGrant, CodeReservedPoolName)
 	assertNumberedFrom(t, 0, EventNone, EventGranted, EventHeld, EventConfirmed, EventExtended, EventReleased, EventExpired, EventCancelled, EventAdjusted, EventPurged)
+	assertNumberedFrom(t, 10, EventCreated, EventScheduled, EventOpened, EventClosed, EventDeleted)
 	assertNumberedFrom(t, 20, OperationOpenPool, OperationClosePool, OperationPlacePool)
 	assertNumberedFrom(t, 24, CodePoolClosed, CodeTooManySaleCalls)
 	assertNumberedFrom(t, 1, OutcomeGranted, OutcomeSoldOut, OutcomeCancelled)

@@ -1,5 +1,5 @@
 // Package timing holds the timeouts that must agree across packages, from a client's call down to a lease. Validate
-// states how. Replication has its own set, in package shard.
+// states how. TestTimeoutsAgree in package shard adds those of replication.
 package timing
 
 import (

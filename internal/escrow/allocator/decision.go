@@ -207,7 +207,7 @@ func (decider *decider) claimID(current *call) {
 
 func (decider *decider) completeClaim(current *call) {
 	if claim, err := decider.ledger.GetClaim(current.request.ID); !decider.recordError(err) {
-		decider.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Claim: claim})
+		decider.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Claim: claim, ClaimRecoveryNumber: decider.ledger.GetRecoveryNumber(decider.shard)})
 	}
 }
 

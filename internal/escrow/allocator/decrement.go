@@ -189,7 +189,8 @@ func returnUnits(pool *pool, request *protocol.Request, record *ledger.Record, u
 	if request.Operation == protocol.OperationCancel {
 		record.HasCancelResult, record.IsCancelled = true, true
 	}
-	pool.rights.Account.Release(request.ID, record, units, ledger.ReturnEventTypes[request.Operation], request.ReleaseID)
+	itemPool, _, _ := record.SelectReleasedItem(request)
+	pool.rights.Account.Release(request.ID, record, units, ledger.ReturnEventTypes[request.Operation], ledger.GetReleaseID(request.ReleaseID, itemPool))
 }
 
 // completeReturn responds to a release, cancel or expiry that has returned all its units.

@@ -18,6 +18,9 @@ func (allocator *Allocator) advanceDeletedPool(pool *pool) time.Duration {
 	allocator.releaser.failDecrements(pool)
 	allocator.releaser.discardDetachedHandoffs(pool)
 	pool.proof = nil // Its leases stay true, because no unit of this shard can be granted any more.
+	if allocator.isOrigin(pool) {
+		pool.rights.Account.SaveDeletionEvent()
+	}
 	pool.rights.Account.Purge()
 	wakeAt := min(allocator.lifecycle.advanceCreation(pool), allocator.lifecycle.advanceDeletion(pool),
 		allocator.sales.advanceSale(pool), allocator.raiser.advanceDecreasePoll(pool))

@@ -46,6 +46,8 @@ func (allocator *Allocator) dispatch(current *call) {
 		allocator.reporter.executeReadPools(current)
 	case protocol.OperationRecoverShard:
 		allocator.settler.executeStep(current)
+	case protocol.OperationReadChanges:
+		allocator.reporter.executeReadChanges(current)
 	case protocol.OperationListGrants:
 		allocator.reporter.executeListGrants(current)
 	default:

@@ -68,7 +68,7 @@ func (leader *leader) needsSettlement(request *protocol.Request) bool {
 		return false
 	case leader.ledger.GetPhase().IsInheriting():
 		return true
-	case operation == protocol.OperationReadPools:
+	case operation == protocol.OperationReadPools || operation == protocol.OperationReadChanges:
 		return false
 	case operation.IsSaleCall():
 		return leader.ledger.GetPool(request.Pool) == nil
@@ -90,3 +90,12 @@ func (leader *leader) GetPhase() protocol.RecoveryPhase { return leader.ledger.G
 
 // GetLogStarts is complete unless the phase is an inheriting one.
 func (leader *leader) GetLogStarts() ledger.LogStarts { return leader.ledger.GetIdentity().LogStarts }
+
+// getHomeRecoveryNumber returns the incarnation of the home of id that this shard's fence names.
+func (leader *leader) getHomeRecoveryNumber(id string) uint32 {
+	home, err := leader.Cluster.GetHomeShard(id)
+	if err != nil { // The home was added after the last recovery that this shard knows of.
+		return 0
+	}
+	return leader.ledger.GetRecoveryNumber(home)
+}

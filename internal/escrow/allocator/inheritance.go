@@ -31,6 +31,7 @@ type inheritor struct {
 	// uncountedGrants is complete up to uncountedOffset.
 	uncountedGrants ledger.UncountedGrants
 	uncountedOffset int64
+	raiseScan       raiseScan
 }
 
 func (inheritor *inheritor) appendChunk(chunk []byte, report *protocol.RecoveryReport) {
@@ -71,10 +72,12 @@ func (inheritor *inheritor) advanceScans() {
 		inheritor.finishScan, inheritor.isScanning = nil, false
 		inheritor.recordError(finish())
 	}
-	if inheritor.isScanning || !inheritor.ledger.NeedsScan() || inheritor.err != nil {
+	if inheritor.isScanning || inheritor.err != nil {
 		return
 	}
-	if identity := inheritor.ledger.GetIdentity(); identity.Phase != protocol.PhaseIndexing {
+	if !inheritor.ledger.NeedsScan() {
+		inheritor.scanRaises()
+	} else if identity := inheritor.ledger.GetIdentity(); identity.Phase != protocol.PhaseIndexing {
 		inheritor.scanUncountedGrants(identity.UncountedLength)
 	} else if inheritor.RecordLog.DescribeRecordLog().Length > identity.InheritedLength {
 		page := &ledger.InheritedPage{}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -22,6 +23,8 @@ type output struct {
 	proposedAt time.Duration
 	responses  []pendingResponse
 	envelopes  []*protocol.Envelope
+	// queuedAt is when the first of envelopes was added, or deadline.Never.
+	queuedAt time.Duration
 }
 
 // outbox is the only way out of an Allocator. It enforces the rule that nothing uncommitted is
@@ -36,6 +39,10 @@ type outbox struct {
 	openResponses []pendingResponse
 	// openItemCount counts openResponses and the messages in durable.
 	openItemCount int
+	// queuedAt is that of the open output.
+	queuedAt time.Duration
+	// flushedAt is the time of the last flush, and emittedDelay how long the last emitted envelopes had waited.
+	flushedAt, emittedDelay time.Duration
 	// needsNewEntry makes the open output wait for a batch even if nothing was written.
 	needsNewEntry  bool
 	sealed         []output
@@ -70,7 +77,9 @@ func (set *envelopeSet) takeEnvelopes() []*protocol.Envelope {
 }
 
 func newOutbox(config Config, ledger *ledger.Ledger) *outbox {
-	outbox := &outbox{Config: config, FailureDetector: config.Network, ledger: ledger, lastProposedAt: -time.Hour, emittedProposedAt: -time.Hour}
+	outbox := &outbox{
+		Config: config, FailureDetector: config.Network, ledger: ledger, queuedAt: deadline.Never, lastProposedAt: -time.Hour, emittedProposedAt: -time.Hour,
+	}
 	outbox.immediate.byShard = map[topology.ShardID]*protocol.Envelope{}
 	outbox.durable.byShard = map[topology.ShardID]*protocol.Envelope{}
 	return outbox
@@ -132,6 +141,9 @@ func (outbox *outbox) flush(now time.Duration) {
 		outbox.openResponses = nil
 	}
 	outbox.sendEnvelopes(outbox.immediate.takeEnvelopes())
+	if outbox.flushedAt = now; len(outbox.durable.envelopes) > 0 {
+		outbox.queuedAt = min(outbox.queuedAt, now)
+	}
 	needsBatch := outbox.needsBatch()
 	switch {
 	case needsBatch && outbox.Log.CanPropose(now):
@@ -148,8 +160,10 @@ func (outbox *outbox) flush(now time.Duration) {
 }
 
 func (outbox *outbox) sealOpenOutput() {
-	outbox.sealed = append(outbox.sealed, output{outbox.Log.GetProposedCount(), outbox.lastProposedAt, outbox.openResponses, outbox.durable.takeEnvelopes()})
-	outbox.openResponses, outbox.openItemCount = nil, 0
+	outbox.sealed = append(outbox.sealed, output{
+		outbox.Log.GetProposedCount(), outbox.lastProposedAt, outbox.openResponses, outbox.durable.takeEnvelopes(), outbox.queuedAt,
+	})
+	outbox.openResponses, outbox.openItemCount, outbox.queuedAt = nil, 0, deadline.Never
 	if lastIndex := len(outbox.spareResponses) - 1; lastIndex >= 0 {
 		outbox.openResponses, outbox.spareResponses = outbox.spareResponses[lastIndex], outbox.spareResponses[:lastIndex]
 	}
@@ -164,7 +178,9 @@ func (outbox *outbox) emitCommitted() {
 		for index := range output.responses {
 			outbox.Network.Respond(shard, output.responses[index].caller, &output.responses[index].response)
 		}
-		outbox.sendEnvelopes(output.envelopes)
+		if outbox.sendEnvelopes(output.envelopes); len(output.envelopes) > 0 {
+			outbox.emittedDelay = getSignificantDelay(outbox.flushedAt, output.queuedAt)
+		}
 		if cap(output.responses) > 0 {
 			clear(output.responses)
 			outbox.spareResponses = append(outbox.spareResponses, output.responses[:0])

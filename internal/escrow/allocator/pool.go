@@ -46,7 +46,8 @@ type pool struct {
 	// saleAnnouncement is this leader's latest one, or nil.
 	saleAnnouncement *saleAnnouncement
 
-	isActive         bool
+	// isRateTracked is set if a page of changes will have the pool even without a further attempt.
+	isRateTracked    bool
 	isTouched        bool
 	isAwaitingCommit bool
 	wakeAt           time.Duration

@@ -109,7 +109,7 @@ func (pools *poolTable) announcePool(name string) {
 func (pools *poolTable) advanceProof(pool *pool, need proof.Need) time.Duration {
 	now := pools.now.Monotonic
 	if pool.rights.IsScarce() {
-		pools.getProof(pool).PrepareBound(now)
+		pools.getProof(pool).ExpectShortage(now, pool.rights.GetAttemptRate(now))
 	}
 	if pool.proof == nil {
 		return deadline.Never

@@ -47,6 +47,8 @@ func (raiser *limitRaiser) executeIncrease(current *call) {
 		raiser.calls.completeWithCode(current, protocol.CodePoolDeleted)
 	case isApplied:
 		raiser.decider.completeIncrease(current, true)
+	case request.Query.ClaimRecoveryNumber < raiser.getHomeRecoveryNumber(request.ID): // The claim may be lost.
+		raiser.calls.completeWithCode(current, protocol.CodeRecovering)
 	case isDecided: // An earlier disk format rejected the claim without saving the refusal.
 		raiser.calls.completeWithCode(current, protocol.CodeCancelled)
 	case account == nil || account.IsDeleted():

@@ -20,8 +20,11 @@ const (
 // reporter serves the pages of reads that span shards.
 type reporter struct {
 	*leader
-	// activePools includes every pool that has had a recent attempt.
-	activePools []*pool
+	// epoch is that of protocol.ChangePosition, or 0 before the first read of changes.
+	epoch uint64
+	// decayingPools count as changed at nextDecayAt.
+	decayingPools []string
+	nextDecayAt   time.Duration
 }
 
 func (reporter *reporter) executeReadPools(current *call) {
@@ -35,9 +38,7 @@ func (reporter *reporter) executeReadPools(current *call) {
 			report.Incomplete = true
 		}
 	}
-	if query.SelectsBusiest {
-		accounts = reporter.listBusiestAccounts(query.Cursor)
-	} else if len(query.Pools) == 0 {
+	if len(query.Pools) == 0 {
 		for account := range reporter.ledger.RangePools(max(query.Cursor, query.Prefix)) {
 			if !strings.HasPrefix(account.Name, query.Prefix) {
 				break
@@ -59,9 +60,9 @@ func (reporter *reporter) executeReadPools(current *call) {
 func (reporter *reporter) describePool(account *ledger.Pool, includeLinks bool) protocol.PoolCounters {
 	now, counters := reporter.now.Monotonic, account.GetCounters(includeLinks)
 	counters.KnownLimit = account.DescribeLimit(reporter.shard)
-	counters.HasRecentCredit = now-max(account.CreditedAt, reporter.termStartedAt) < protocol.RecentCreditInterval
+	counters.HasRecentCredit = reporter.isRecent(max(account.CreditedAt, reporter.termStartedAt))
 	counters.HadDetachedHandoff = counters.HasDetachedHandoff ||
-		account.GetRow().DetachedCount > 0 && now-max(account.SettledAt, reporter.termStartedAt) < protocol.RecentCreditInterval
+		account.GetRow().DetachedCount > 0 && reporter.isRecent(max(account.SettledAt, reporter.termStartedAt))
 	if pool := reporter.pools.byName[account.Name]; pool != nil {
 		counters.AttemptRate = float32(pool.rights.GetAttemptRate(now))
 	}

@@ -59,7 +59,7 @@ func (controller *saleController) executeSaleCall(current *call) {
 		return
 	default:
 		account.AddSaleCall(id, requested, controller.now.WallMillis, controller.shard)
-		controller.decider.rejectWaitersIfClosed(pool)
+		controller.applySaleChange(pool, sale.GetStatus())
 	}
 	if parked := controller.calls.parkCall(pool, current); parked != nil {
 		announcement := pool.getSaleAnnouncement()
@@ -128,9 +128,18 @@ func (controller *saleController) reportPendingSites(announcement *saleAnnouncem
 func (controller *saleController) mergeSale(pool *pool, createdLimit int64, sale *protocol.Sale) {
 	if sale != nil {
 		controller.pools.openAccount(pool, createdLimit)
+		previous := pool.rights.Account.GetSale().GetStatus()
 		pool.rights.Account.MergeSale(sale)
-		controller.decider.rejectWaitersIfClosed(pool)
+		controller.applySaleChange(pool, previous)
 	}
+}
+
+// applySaleChange leaves the events to the origin, whose log orders them.
+func (controller *saleController) applySaleChange(pool *pool, previous protocol.SaleStatus) {
+	if controller.isOrigin(pool) {
+		pool.rights.Account.SaveSaleEvent(previous)
+	}
+	controller.decider.rejectWaitersIfClosed(pool)
 }
 
 func (controller *saleController) handleSaleNotice(pool *pool, from topology.ShardID, notice protocol.PoolNotice) {

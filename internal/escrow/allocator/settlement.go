@@ -59,6 +59,8 @@ func (settler *settler) executeSettlementStep(request *protocol.RecoveryRequest,
 	case protocol.RecoveryStepListHolds:
 		report.HoldIDs, report.NextCursor = settler.ledger.ListHolds(request.Cursor, rowsPerRecoveryPage)
 		report.HoldIDs = slices.DeleteFunc(report.HoldIDs, func(id string) bool { return !settler.isIDFrozen(id) })
+	case protocol.RecoveryStepListRaises:
+		settler.listRaises(request.Cursor, report)
 	case protocol.RecoveryStepImport:
 		settler.recordError(settler.applyImports(request, report))
 	case protocol.RecoveryStepSeal:

@@ -11,6 +11,8 @@ const (
 	reserveFraction = 0.1
 	// Demand of a lower mean age than this may be a burst that moves on, so it leaves the other sites a larger reserve.
 	sustainedDemandAge = 3500 * time.Millisecond
+	// Even a burst may take this multiple of what it has asked for so far, or a sale of seconds would end before it is placed.
+	continuationFactor = 2
 	// The prior counts as much as a demand for this fraction of the free units.
 	priorFraction = 1.0 / 128
 	// noiseUnits is the variance of a site's demand per requested unit.
@@ -80,6 +82,7 @@ func (shares siteShares) setTargetsByDemand(hasEqualPrior bool) {
 func (shares siteShares) limitBurst(demandAge time.Duration) {
 	maturity := min(1, float64(demandAge+1)/float64(sustainedDemandAge+1))
 	reserve := (1 - maturity*maturity) * shares.sumFreeUnits() / float64(len(shares))
+	reserve = min(reserve, (shares.sumFreeUnits()-continuationFactor*shares[0].demandUnits)/float64(max(1, len(shares)-1)))
 	for index := 1; index < len(shares); index++ {
 		retained := max(0, min(reserve, shares[index].freeUnits)-shares[index].targetUnits)
 		shares[index].targetUnits += retained

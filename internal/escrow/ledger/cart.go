@@ -80,7 +80,7 @@ func (pool *Pool) ReleaseItem(id string, record *Record, eventType protocol.Even
 	ledger, index := pool.ledger, record.findItemIndex(pool.Name)
 	units := record.Items[index].Remaining
 	pool.returnUnits(id, record, units)
-	ledger.putDependentRecord(itemEventRecordPrefix+id, &Record{Pool: pool.Name}, change{eventType, releaseID, pool.Name, units}, nil)
+	ledger.putItemEvent(id, record, change{eventType, releaseID, pool.Name, units})
 	if row := ledger.editCartRelease(id); row != nil {
 		row.ReturnedItems |= 1 << index
 	}

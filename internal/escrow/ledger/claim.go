@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
 // The steps of "Raises" in spec/adjustments.md.
@@ -50,4 +52,33 @@ func GetIncreaseKey(id string, claim uint32) string {
 		return increaseRecordPrefix + id
 	}
 	return increaseRecordPrefix + id + string(binary.BigEndian.AppendUint32([]byte{0}, claim))
+}
+
+// MintedRaise is a raise that an origin has applied, with the offset of its record.
+type MintedRaise struct {
+	// Request is the first step, with the Query.Claim of the second.
+	Request protocol.Request
+	Offset  int64
+}
+
+// MintedRaises is in the order of the record log. Filling it needs no event loop.
+type MintedRaises []MintedRaise
+
+// AddRecord ignores the raises of formats 1 to 5, whose records lack the pool and the units.
+func (raises *MintedRaises) AddRecord(stored recordlog.Record) error {
+	key, isDecision := bytes.CutPrefix(stored.Key, []byte(increaseRecordPrefix))
+	if !isDecision {
+		return nil
+	}
+	header, _, err := splitRecord(stored.Value)
+	if header.eventType != protocol.EventAdjusted {
+		return err
+	}
+	pool, units, _ := decodeHeaderPool(header.pools)
+	request := protocol.Request{Operation: protocol.OperationAdjust, ID: string(header.changeID), Pool: string(pool), Quantity: units, Query: &protocol.Query{}}
+	if len(key) > len(header.changeID) {
+		request.Query.Claim = binary.BigEndian.Uint32(key[len(key)-4:])
+	}
+	*raises = append(*raises, MintedRaise{Request: request, Offset: stored.Offset})
+	return nil
 }

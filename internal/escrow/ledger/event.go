@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"strings"
-
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
@@ -58,11 +56,9 @@ func (c *EventCollector) AddRecord(stored recordlog.Record) bool {
 		c.err = c.addHeaderlessRecord(stored.Offset, string(stored.Key), body)
 	case header.eventType != protocol.EventNone:
 		event := protocol.Event{Position: getFirstPosition(stored.Offset), Type: header.eventType, TimeMillis: header.timeMillis, ChangeID: string(header.changeID)}
-		if event.Type != protocol.EventAdjusted && event.Type != protocol.EventPurged {
-			event.GrantID = strings.TrimPrefix(string(stored.Key), itemEventRecordPrefix)
-		}
+		c.err = decodeEventContent(&event, stored.Key, body)
 		for name, units := range header.rangePools() {
-			if pool := c.freed.findPool(name); units != 0 && !pool.isFreed || event.Type == protocol.EventPurged && pool.isFreed {
+			if pool := c.freed.findPool(name); (units != 0 || event.Type.IsLifecycle()) && !pool.isFreed || event.Type == protocol.EventPurged && pool.isFreed {
 				event.Pool, event.Quantity = pool.name, units
 				c.addEvent(&event)
 			} else if event.Type == protocol.EventPurged {

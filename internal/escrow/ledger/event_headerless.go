@@ -29,6 +29,9 @@ func (c *EventCollector) addHeaderlessRecord(offset int64, key string, body []by
 		var record Record
 		if _, err = record.UnmarshalMsg(body); record.Outcome == protocol.OutcomeGranted && !c.freed.findPool([]byte(record.Pool)).isFreed {
 			lookupKeys = record.inferEvent(key, &event)
+			if !record.IsAdjustment {
+				record.describeGrant(&event)
+			}
 		}
 	}
 	if event.Type != protocol.EventNone && c.addEvent(&event) && lookupKeys != nil {
@@ -74,10 +77,11 @@ func (c *EventCollector) completeEvent(event *protocol.Event, versions map[strin
 		event.IsUnverified = true
 		return err
 	}
-	// A release needs any version of its grant. A cancel or an expiry needs the one before it, which is among the last three.
+	// A cancel or an expiry needs the version before it, which is among the last three. Any version names the pool of a release.
 	grants := versions[event.GrantID]
 	index := slices.IndexFunc(grants, func(version recordlog.Record) bool { return version.Offset < offset })
-	if event.Type == protocol.EventReleased {
+	isPrevious := index >= 0
+	if event.Type == protocol.EventReleased && !isPrevious {
 		index = len(grants) - 1
 	}
 	var grant Record
@@ -95,6 +99,8 @@ func (c *EventCollector) completeEvent(event *protocol.Event, versions map[strin
 		event.Type = protocol.EventNone // The id has been forgotten, and perhaps used again.
 	case event.Type != protocol.EventReleased:
 		event.Quantity = grant.Remaining
+	case isPrevious || grant.TTLMillis == 0 || grant.ConfirmedUnits == 0:
+		grant.describeGrant(event)
 	}
 	return nil
 }

@@ -39,3 +39,8 @@ func (starts LogStarts) addRecoveryNumber(position uint64) uint64 {
 	}
 	return uint64(recoveryNumber)<<recoveryNumberShift | position
 }
+
+// GetEndPosition returns the position that follows a record log of length bytes.
+func (starts LogStarts) GetEndPosition(length int64) uint64 {
+	return starts.addRecoveryNumber(getFirstPosition(length))
+}

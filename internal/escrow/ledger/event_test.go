@@ -68,12 +68,14 @@ func TestEventsAreTheSameWhereverTheUpgradeHappens(t *testing.T) {
 		pool := ledger.AddPool(poolName, 1000)
 		pool.AdjustLimit(1000)
 		var expected []protocol.Event
+		mayLackState := map[int]bool{}
 		upgradeStep := rapid.IntRange(0, 80).Draw(t, "upgradeStep")
 		for step := range 80 {
 			store.hasHeaders = step >= 80-upgradeStep
 			id := fmt.Sprint(rapid.IntRange(0, 4).Draw(t, "id"))
 			record, found, _ := ledger.GetRecord(id)
 			event := protocol.Event{Pool: poolName, GrantID: id, Quantity: record.Remaining}
+			event.PreviousState = record.State
 			switch roll, isHeld := rapid.IntRange(0, 15).Draw(t, "roll"), record.State == protocol.StateHeld; {
 			case !found:
 				record, event.Type, event.Quantity = Record{Pool: poolName, Quantity: 15}, protocol.EventGranted, 15
@@ -101,11 +103,21 @@ func TestEventsAreTheSameWhereverTheUpgradeHappens(t *testing.T) {
 				pool.Release(id, &record, 1, event.Type, event.ChangeID)
 				ledger.PutRelease(id, event.ChangeID, &record, ReleaseRecord{Quantity: 1, Released: 1})
 			}
+			if event.Type == protocol.EventHeld || event.PreviousState == protocol.StateHeld && event.Type != protocol.EventConfirmed {
+				event.ExpiresAtMillis = 2
+			}
 			if event.Type != protocol.EventNone {
+				mayLackState[len(expected)] = event.Type == protocol.EventReleased && !store.hasHeaders && record.TTLMillis > 0
 				expected = append(expected, event)
 			}
 		}
-		if actual := store.readEvents(t, rapid.IntRange(1, 100).Draw(t, "limit")); !slices.Equal(actual, expected) {
+		actual := store.readEvents(t, rapid.IntRange(1, 100).Draw(t, "limit"))
+		for index, event := range actual {
+			if mayLackState[index] && event.PreviousState == protocol.StateNone {
+				expected[index].PreviousState, expected[index].ExpiresAtMillis = protocol.StateNone, 0
+			}
+		}
+		if !slices.Equal(actual, expected) {
 			t.Fatalf("events=%+v, expected %+v", actual, expected)
 		}
 	})

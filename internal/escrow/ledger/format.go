@@ -48,8 +48,9 @@ const (
 const (
 	releaseRecordPrefix    = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
 	extensionRecordPrefix  = "\x04" // + grant id + "\x00" + extension id: ExtensionRecord
-	itemEventRecordPrefix  = "\x05" // + grant id: no body, only the event of one item of a cart
+	itemEventRecordPrefix  = "\x05" // + grant id: the Record of a cart without its items, for the event of one item
 	purgeRecordPrefix      = "\x06" // + pool name: no body, only the event
+	lifecycleRecordPrefix  = "\x07" // + pool name: the protocol.SaleStatus of a lifecycle event
 	earlySaleRecordPrefix  = "\x14" // + the name of a pool that does not exist yet: a protocol.Sale
 	handoffRecordPrefix    = "\x03" // + big-endian home shard and handoff id: whether it was applied
 	increaseRecordPrefix   = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if applied
@@ -255,7 +256,8 @@ type Record struct {
 	// ShortPool is the pool that made a cart sold out.
 	ShortPool string
 	// DeadlineMillis is the shard time at which a hold expires.
-	DeadlineMillis int64
+	DeadlineMillis     int64
+	Reference, Channel string
 }
 
 // Item is a grant's part of one pool. Its fields are like those of a Record.

@@ -1650,8 +1650,8 @@ func (z *PoolRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Quantity)
 	o = msgp.AppendInt64(o, z.Remaining)
@@ -1676,6 +1676,8 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.ShortPool)
 	o = msgp.AppendInt64(o, z.DeadlineMillis)
+	o = msgp.AppendString(o, z.Reference)
+	o = msgp.AppendString(o, z.Channel)
 	return
 }
 
@@ -1849,6 +1851,22 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reference, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reference")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Channel, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Channel")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1867,7 +1885,7 @@ func (z *Record) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.ShortPool) + msgp.Int64Size
+	s += msgp.StringPrefixSize + len(z.ShortPool) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel)
 	return
 }
 

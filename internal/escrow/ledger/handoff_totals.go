@@ -89,6 +89,7 @@ func (ledger *Ledger) UpgradeRecords(placement Placement, recordLength int64) {
 		}
 		if placement.isOrigin(pool.Name) {
 			pool.SaveLimitRecord()
+			pool.SaveCreationEvent()
 		}
 		if pool.GetSale() != nil {
 			pool.saveSaleRecord()

@@ -92,17 +92,17 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 }
 
 // selectNextCall returns first, unless that releases all that remains and has reported fewer units than the record has.
-// A partial release without a response then preceded it, and would exceed the grant afterwards.
+// A release without a response then preceded it, and would find too few units afterwards.
 func (current *importer) selectNextCall(calls []protocol.ImportedCall, isApplied []bool, first int) int {
 	call := &calls[first]
-	if call.Request.Operation != protocol.OperationRelease || call.Request.Quantity != 0 || call.Response == nil || call.IsUncertain() || call.Response.Released == 0 {
+	if call.Request.Operation != protocol.OperationRelease || call.Request.Quantity != 0 || call.Response == nil || call.IsUncertain() {
 		return first
 	}
 	pool, remaining, _ := current.record.SelectReleasedItem(&call.Request)
 	for index := first + 1; index < len(calls) && remaining > call.Response.Released; index++ {
 		request := &calls[index].Request
 		if !isApplied[index] && calls[index].IsUncertain() && request.Operation == protocol.OperationRelease &&
-			(pool == "" || request.Pool == pool) && request.Quantity > 0 && request.Quantity <= remaining-call.Response.Released {
+			(pool == "" || request.Pool == pool) && cmp.Or(request.Quantity, remaining) <= remaining-call.Response.Released {
 			return index
 		}
 	}
@@ -128,10 +128,12 @@ func (current *importer) changePools(items []Item, change func()) {
 	index := slices.IndexFunc(*results, func(item protocol.Item) bool { return item.Pool == pool.Name })
 	if index < 0 {
 		index, *results = len(*results), append(*results, protocol.Item{Pool: pool.Name})
+		current.result.ReturnedItems = append(current.result.ReturnedItems, protocol.Item{Pool: pool.Name})
 	}
 	item, _ := current.record.FindItem(pool.Name)
 	(*results)[index].Quantity += pool.row.RetiredUnits - previousUnits
 	(*results)[index].Remaining = item.Remaining
+	current.result.ReturnedItems[index].Quantity += max(0, pool.row.RetiredUnits-previousUnits)
 }
 
 func (current *importer) changeRecord(change func()) {
@@ -151,7 +153,7 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 		return current.importDecision(call)
 	case current.record.IsAdjustment:
 		return false, errOtherOutcome
-	case call.IsUncertain() && current.record.State == protocol.StateHeld && current.record.GetExpiryMillis() < current.wallMillis:
+	case call.IsUncertain() && current.isHoldOverdue():
 		return false, nil // The hold may have expired first.
 	case operation == protocol.OperationCancel:
 		return current.importCancel(call), nil
@@ -182,12 +184,23 @@ func (current *importer) importCreation(request *protocol.Request) (isAdded bool
 		pool := current.AddPool(request.Pool, request.Quantity)
 		pool.AdjustLimit(request.Quantity)
 		pool.SaveLimitRecord()
+		pool.SaveCreationEvent()
 	})
 	return true, nil
 }
 
 func getImportedClaim(request *protocol.Request) uint32 {
 	return cmp.Or(request.Query, &protocol.Query{}).Claim
+}
+
+// importClaimNumber ends the claims below claim. Their rejection was the condition for making it.
+func (current *importer) importClaimNumber(claim uint32) (err error) {
+	current.result.Claim, err = current.GetClaim(current.id)
+	if err == nil && claim > current.result.Claim && (!current.found || current.record.IsAdjustment && current.record.Quantity > 0) {
+		current.Unclaim(current.id, claim-1)
+		current.result.Claim, current.found = claim, false
+	}
+	return err
 }
 
 func (current *importer) importIncrease(request *protocol.Request) (isAdded bool, err error) {
@@ -213,7 +226,7 @@ func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bo
 		outcome = protocol.OutcomeSoldOut
 	}
 	if request.Operation == protocol.OperationAdjust {
-		current.result.Claim, err = current.GetClaim(current.id)
+		err = current.importClaimNumber(getImportedClaim(request))
 	}
 	if current.found && (!record.MatchesRequest(request) || record.Outcome != outcome) {
 		return false, errOtherOutcome
@@ -228,9 +241,6 @@ func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bo
 		}
 		current.PutRecord(current.id, record)
 	case record.IsAdjustment && record.Quantity > 0:
-		if claim := getImportedClaim(request); claim > current.result.Claim {
-			current.Unclaim(current.id, claim-1)
-		}
 		current.PutRecord(current.id, record)
 	case record.IsAdjustment:
 		current.changeRecord(func() { current.GetPool(record.Pool).decreaseLimit(current.placement, -record.Quantity) })
@@ -327,7 +337,7 @@ func (current *importer) importRelease(call *protocol.ImportedCall) (isAdded boo
 	if release.Released == 0 && record.State == protocol.StateHeld && itemPool == "" {
 		current.returnItems(protocol.EventExpired, "", "", 0)
 	}
-	current.returnItems(protocol.EventReleased, request.ReleaseID, itemPool, request.Quantity)
+	current.returnItems(protocol.EventReleased, releaseID, itemPool, request.Quantity)
 	current.PutRelease(current.id, releaseID, record, release)
 	return true, nil
 }
@@ -360,11 +370,20 @@ func (current *importer) importCancel(call *protocol.ImportedCall) (isAdded bool
 	return true
 }
 
-// resolveHold uses the wall clock, because the shard time of the hold's deadline ended with its incarnation.
+// isHoldOverdue uses the wall clock, because the shard time of the hold's deadline ended with its incarnation.
+func (current *importer) isHoldOverdue() bool {
+	return current.record.State == protocol.StateHeld && current.record.GetExpiryMillis() < current.wallMillis
+}
+
 func (current *importer) resolveHold(action protocol.HoldAction) {
 	record := &current.record
-	current.result.HeldUntilMillis = record.GetExpiryMillis()
-	switch remainingMillis := record.GetExpiryMillis() - current.wallMillis; {
+	current.result.HeldUntilMillis, current.result.IsOverdue = record.GetExpiryMillis(), current.isHoldOverdue()
+	heldItems := slices.Collect(record.RangeItems)
+	remainingMillis := record.GetExpiryMillis() - current.wallMillis
+	if action == protocol.HoldRestartTTL {
+		remainingMillis = max(remainingMillis, record.TTLMillis)
+	}
+	switch {
 	case action == protocol.HoldConfirm:
 		current.changeRecord(func() { current.Confirm(current.id, record) })
 	case action == protocol.HoldExpire || remainingMillis < 0:
@@ -376,5 +395,10 @@ func (current *importer) resolveHold(action protocol.HoldAction) {
 			current.AddHold(current.id, record)
 			current.PutRecord(current.id, record)
 		})
+	}
+	for _, held := range heldItems {
+		if index := slices.IndexFunc(current.result.Items, func(item protocol.Item) bool { return item.Pool == held.Pool }); index >= 0 {
+			current.result.ReturnedItems[index].Remaining = held.Remaining
+		}
 	}
 }

@@ -47,6 +47,7 @@ type Ledger struct {
 	// oldestPurge caches the value of the first retention row, or is "".
 	oldestPurge  string
 	dirtyPools   []*Pool
+	changes      poolChanges
 	dirtyCartIDs []string
 	buffer       []byte
 	recordBuffer []byte
@@ -124,6 +125,7 @@ func (ledger *Ledger) Flush() {
 			link.isDirty = false
 		}
 		pool.dirtyLinks, pool.isDirty = pool.dirtyLinks[:0], false
+		ledger.RecordChange(pool.Name)
 	}
 	ledger.dirtyPools = ledger.dirtyPools[:0]
 	ledger.flushCartReleases()

@@ -10,7 +10,7 @@ import (
 func (record *Record) Describe(id string) protocol.Grant {
 	grant := protocol.Grant{
 		ID: id, Pool: record.Pool, Quantity: record.Quantity, Remaining: record.Remaining,
-		ExpiresAtMillis: record.GetExpiryMillis(), Outcome: record.Outcome, State: record.State,
+		ExpiresAtMillis: record.GetExpiryMillis(), Outcome: record.Outcome, State: record.State, Reference: record.Reference, Channel: record.Channel,
 	}
 	if record.IsCart() {
 		grant.Cart = &protocol.Cart{Items: make([]protocol.Item, len(record.Items))}

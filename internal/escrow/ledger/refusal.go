@@ -52,6 +52,9 @@ func GetRefusalKey(request *protocol.Request) string {
 	}
 	key := fmt.Appendf(nil, "%s%s\x00%d\x00%s\x00%s\x00%d\x00%d",
 		refusalRecordPrefix, request.ID, uint8(request.Operation), pool, request.ReleaseID, request.Quantity, request.TTLMillis)
+	if request.Reference != "" || request.Channel != "" {
+		key = fmt.Appendf(key, "\x01%s\x01%s", request.Reference, request.Channel)
+	}
 	if request.IfHeld {
 		key = append(key, "\x00held"...)
 	}

@@ -12,13 +12,13 @@ func NewRecord(request *protocol.Request) Record {
 		return newCartRecord(request)
 	}
 	return Record{
-		Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis,
+		Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis, Reference: request.Reference, Channel: request.Channel,
 		IsAdjustment: request.Operation == protocol.OperationAdjust,
 	}
 }
 
 func newCartRecord(request *protocol.Request) Record {
-	record := Record{TTLMillis: request.TTLMillis, Items: make([]Item, len(request.Cart.Items))}
+	record := Record{TTLMillis: request.TTLMillis, Reference: request.Reference, Channel: request.Channel, Items: make([]Item, len(request.Cart.Items))}
 	for index, item := range request.Cart.Items {
 		record.Items[index] = Item{Pool: item.Pool, Quantity: item.Quantity}
 		record.Quantity += item.Quantity
@@ -28,7 +28,8 @@ func newCartRecord(request *protocol.Request) Record {
 
 // MatchesRequest reports whether a grant or an adjustment repeats the one that the record was made for.
 func (record *Record) MatchesRequest(request *protocol.Request) bool {
-	if record.IsAdjustment != (request.Operation == protocol.OperationAdjust) || record.TTLMillis != request.TTLMillis {
+	if record.IsAdjustment != (request.Operation == protocol.OperationAdjust) || record.TTLMillis != request.TTLMillis ||
+		record.Reference != request.Reference || record.Channel != request.Channel {
 		return false
 	}
 	if request.Cart == nil {

@@ -35,6 +35,7 @@ func (pool *Pool) putSaleRow(row saleRow) {
 	if row.sale != previous {
 		pool.saveSaleRecord()
 	}
+	pool.ledger.RecordChange(pool.Name)
 	value, _ := row.sale.MarshalMsg(msgp.AppendBool(nil, row.isAnnouncing)) // Fails only for types that a Sale does not contain.
 	pool.ledger.store.PutRow(saleRowPrefix+pool.Name, value)
 }
@@ -98,7 +99,7 @@ func (pool *Pool) FindSaleCall(id string) (call protocol.SaleCall, found bool) {
 // AddSaleCall stamps a call with a new id, later than every call that this shard knows.
 func (pool *Pool) AddSaleCall(id string, call protocol.SaleCall, wallMillis int64, shard topology.ShardID) {
 	sale := pool.cloneSale()
-	call.IDHash, call.TimeMillis, call.Shard = hashSaleCallID(id), wallMillis, shard
+	call.ID, call.IDHash, call.TimeMillis, call.Shard = id, hashSaleCallID(id), wallMillis, shard
 	if len(sale.Calls) > 0 {
 		call.TimeMillis = max(wallMillis, sale.Calls[len(sale.Calls)-1].TimeMillis+1)
 	}
@@ -106,6 +107,7 @@ func (pool *Pool) AddSaleCall(id string, call protocol.SaleCall, wallMillis int6
 		call.TimeMillis = wallMillis
 	}
 	sale.Calls = append(sale.Calls, call)
+	sale.DropSupersededIDs()
 	pool.putSaleRow(saleRow{true, sale})
 }
 
@@ -139,6 +141,7 @@ func (pool *Pool) MergeSale(other *protocol.Sale) {
 		isRepeat, isKept[call.IDHash] = isKept[call.IDHash], true
 		return isRepeat
 	})
+	merged.DropSupersededIDs()
 	if own := pool.saleRow.sale; own == nil || own.OpensAtMillis != merged.OpensAtMillis || !slices.EqualFunc(own.Calls, merged.Calls, protocol.AreSaleCallsEqual) {
 		pool.putSaleRow(saleRow{pool.saleRow.isAnnouncing, merged})
 	}

@@ -10,7 +10,10 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
-const shortageTimeConstant = 500 * time.Millisecond
+const (
+	shortageTimeConstant = 500 * time.Millisecond
+	expectedRateLifetime = 100 * time.Millisecond
+)
 
 // Need describes what a shard's waiting calls need from the leases.
 type Need struct {
@@ -45,6 +48,9 @@ type Pool struct {
 
 	need                Need
 	shortages, releases rate.Estimator
+	// expectedRate is the attempts per second of a broker that is about to run out. It applies until expectedUntil.
+	expectedRate  float64
+	expectedUntil time.Duration
 	// seenQuantities is release.Router.Quantities.
 	seenQuantities uint64
 	// boundUsage is this shard's need for a bound, and floorUsage its need for the floors of other sites.
@@ -100,8 +106,10 @@ func (pool *Pool) GetMinCount(now time.Duration) int64 {
 // IsAwaitingCommit reports whether Advance must also be called after the next commit.
 func (pool *Pool) IsAwaitingCommit() bool { return pool.leases.IsAwaitingCommit() }
 
-// IsIdle reports whether the state may be dropped.
-func (pool *Pool) IsIdle() bool { return pool.wakeAt == deadline.Never && pool.leases.IsIdle() }
+// IsIdle reports whether the state may be dropped. A request that waits for the first stable count has no deadline.
+func (pool *Pool) IsIdle() bool {
+	return pool.wakeAt == deadline.Never && pool.leases.IsIdle() && !pool.IsAwaitingCommit()
+}
 
 // RecordShortage counts a request that the shard has no units for, and keeps a bound available for the next.
 func (pool *Pool) RecordShortage(now time.Duration, quantity int64) {
@@ -112,6 +120,13 @@ func (pool *Pool) RecordShortage(now time.Duration, quantity int64) {
 
 // PrepareBound makes a broker collect the floors before its site asks for a bound.
 func (pool *Pool) PrepareBound(now time.Duration) { pool.recordUse(now, &pool.floorUsage) }
+
+// ExpectShortage is PrepareBound at a broker that is about to run out. Other sites then hand it their releases, whose
+// invalidations would otherwise be in progress when its first requests have to be refused.
+func (pool *Pool) ExpectShortage(now time.Duration, attemptRate float64) {
+	pool.expectedRate, pool.expectedUntil = attemptRate, now+expectedRateLifetime
+	pool.PrepareBound(now)
+}
 
 // Advance sends the lease messages that are due, and returns the next deadline.
 func (pool *Pool) Advance(now time.Duration, need Need) time.Duration {

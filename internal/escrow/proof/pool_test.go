@@ -208,3 +208,27 @@ func TestReportOfUnreachableShardsExpiresBeforeItsLease(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestThatAwaitsTheFirstStableCountIsNotIdle(t *testing.T) {
+	fixture := newFixture(t, ownBroker)
+	fixture.HandleRequest(fixture.now, thirdBroker, 1, &protocol.LeaseRequest{RequestedAt: fixture.now})
+	fixture.Advance(fixture.now, Need{})
+	fixture.expectCounts(thirdBroker)
+	if fixture.IsIdle() {
+		t.Error("IsIdle is true, so the allocator would drop the request")
+	}
+	fixture.runFor(0)
+	if _, durable := fixture.shard.TakeMessages(thirdBroker); len(durable.LeaseGrants) != 1 {
+		t.Errorf("grants=%v after the commit, expected one", durable.LeaseGrants)
+	}
+}
+
+func TestBrokerAboutToRunOutReportsItsAttemptRate(t *testing.T) {
+	const attemptRate = 2 * release.FrequentRequestRate
+	fixture := newFixture(t, ownBroker)
+	fixture.ExpectShortage(fixture.now, attemptRate)
+	fixture.runFor(0)
+	if sent, _ := fixture.shard.TakeMessages(origin); len(sent.LeaseRequests) != 1 || sent.LeaseRequests[0].Shortage.Rate != attemptRate {
+		t.Errorf("requests=%+v, expected one with attemptRate=%v", sent.LeaseRequests, attemptRate)
+	}
+}

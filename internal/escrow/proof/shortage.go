@@ -41,7 +41,11 @@ func (pool *Pool) getSiteShortage(now time.Duration) protocol.Shortage {
 	shortage := pool.getOwnShortage(now)
 	shortage.RequestsEstimate = false
 	shortage.IsRateAtMembers = shortage.Rate < min(release.FrequentRequestRate, pool.getVisibleRate(now)/2)
-	shortage.Rate = max(0, pool.getMatchRate(now)-pool.releases.GetEventRate(now))
+	matchRate := pool.getMatchRate(now)
+	if now < pool.expectedUntil && pool.expectedRate >= release.FrequentRequestRate && !pool.IsExhausted(now) {
+		matchRate = max(matchRate, pool.expectedRate)
+	}
+	shortage.Rate = max(0, matchRate-pool.releases.GetEventRate(now))
 	for _, current := range pool.subscribers {
 		shortage.RequestsAlignment = shortage.RequestsAlignment || current.requestsAlignment(now) && pool.isMember(current)
 		if pool.isMember(current) && pool.isWaiting(now, current) {

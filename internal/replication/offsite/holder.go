@@ -29,7 +29,7 @@ type Config struct {
 	Cluster *topology.Cluster
 	Node    topology.NodeID
 	Logger  *slog.Logger
-	// ChunkBytes, unless it is 0, lowers the size of an update.
+	// ChunkBytes, unless it is 0, lowers the size of an update for which no write waits.
 	ChunkBytes int
 	// Send may lose, duplicate or reorder messages.
 	Send func(to topology.NodeID, message protocol.CopyMessage)

@@ -165,7 +165,9 @@ func (s *Sender) getSendTime() time.Duration {
 func (s *Sender) readUpdate() {
 	current, attempt := s.session, s.session.attempt
 	current.isReading = true
-	s.reader.ReadUpdate(current.sent, current.compactedGeneration, min(maxChunkBytes, cmp.Or(s.config.ChunkBytes, maxChunkBytes)), func(update *protocol.LogUpdate, err error) {
+	// One read is in progress at a time, so small chunks would bound the rate at which a waiting write is reached.
+	chunkBytes := max(int64(cmp.Or(s.config.ChunkBytes, maxChunkBytes)), (s.requiredLength-current.sent.Length)/2)
+	s.reader.ReadUpdate(current.sent, current.compactedGeneration, int(min(chunkBytes, maxChunkBytes)), func(update *protocol.LogUpdate, err error) {
 		switch current.isReading = false; {
 		case s.session != current || current.attempt != attempt:
 		case err != nil:

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -73,7 +75,7 @@ func BenchmarkRebuild(b *testing.B) {
 		node.events <- func() { node.manager.findReplica(0).replaceWithEmpty(node.manager.findReplica(0).id) }
 		for isDone := false; !isDone; isDone = <-isActive {
 			time.Sleep(50 * time.Millisecond)
-			node.events <- func() { isActive <- node.manager.findReplica(0).phase == phaseActive }
+			node.events <- func() { isActive <- node.manager.findReplica(0).recovery.Phase == recovery.PhaseActive }
 		}
 		b.StopTimer()
 		s.stop()
@@ -167,7 +169,7 @@ func (n *benchmarkNode) runLoop() {
 			}
 		}
 		now := time.Since(n.site.start)
-		if slices.ContainsFunc(n.manager.replicas, func(r *replica) bool { return r.phase == phasePolling }) {
+		if slices.ContainsFunc(n.manager.replicas, func(r *replica) bool { return r.recovery.Phase == recovery.PhasePolling }) {
 			n.manager.createShards(false)
 		}
 		_ = n.manager.Advance(now) // The next call returns the same error.
@@ -200,7 +202,7 @@ func (n *benchmarkNode) writeRecords(now time.Duration) time.Duration {
 		w.firstArrivals = w.firstArrivals[1:]
 	}
 	var value [48]byte
-	for ; w.nextArrival <= now && leadership.GetOpenBatchSize() < maxAppendBytes/2; w.nextArrival += gap {
+	for ; w.nextArrival <= now && leadership.GetOpenBatchSize() < raftnode.MaxAppendBytes/2; w.nextArrival += gap {
 		var buffer [48]byte
 		key := string(strconv.AppendInt(append(buffer[:0], "@fra:order-000000000"...), int64(w.nextArrival), 10))
 		if _, found, _ := leadership.GetRecord(key); !found {

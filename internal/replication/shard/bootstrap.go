@@ -2,11 +2,10 @@ package shard
 
 import (
 	"fmt"
-	"slices"
-
-	"go.etcd.io/raft/v3"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 // Empty directories cannot show whether they are new or unmounted, so only an operator's command creates a shard. The
@@ -70,40 +69,20 @@ func (m *ReplicaManager) createShards(isAddedOnly bool) (states []creationState)
 	return states
 }
 
-// canCreateShard reports whether every voter and witness has responded, and none knows of a commit. A damaged disk
-// may have known of one. A recovery follows the loss of disks and witnesses, so it relies on the registrars for those.
-func (r *replica) canCreateShard() bool {
-	return !r.knowsOfCommit() && (!r.getMark().isKnownLoss() || r.recoveryNumber > 0) &&
-		r.newest.hasMember(r.id) && len(r.listNodesMissingForCreation()) == 0 && r.awaitEvidence()
-}
-
-func (r *replica) knowsOfCommit() bool { return r.getEvidence().Committed.Index > 0 }
-
-func (r *replica) listNodesMissingForCreation() []topology.NodeID {
-	if r.recoveryNumber > 0 {
-		return listNodes(r.listSilentVoters())
-	}
-	nodes := append(listNodes(r.listSilentVoters()), slices.DeleteFunc(r.witnesses.listAll(), r.hasWitnessResponded)...)
-	slices.Sort(nodes)
-	return slices.Compact(nodes)
-}
-
-func (r *replica) describeMissingShard() string {
-	description := "no responding node has any data of this shard; run `escrowd cluster bootstrap` if the cluster is new, and otherwise check --data-dir"
-	if r.recoveryNumber > 0 {
-		description = "no responding node has any data of this incarnation; check --data-dir, or repeat `escrowd cluster recover`"
-	}
-	if missing := r.listNodesMissingForCreation(); len(missing) > 0 {
-		description += fmt.Sprintf("; start nodes=%v", r.manager.listNames(missing))
-	}
-	return description
-}
-
 func (r *replica) createShard() {
-	if r.phase == phasePolling && r.canCreateShard() {
+	if r.recovery.Phase == recovery.PhasePolling && r.recovery.CanCreateShard() {
 		r.logger.Info("creating the shard")
-		r.adoptAnswers(r.findLongestLog(r.hasAnswered))
-	} else if r.role == raft.StatePreCandidate && r.hardState.Term == 0 {
-		r.election.deadline = r.manager.clock // The other voters dropped its requests until they had created the shard.
+		r.adoptResponses(r.recovery.FindLongestLog(r.recovery.HasResponded))
+	} else if r.recovery.IsAwaitingInitialVoters() {
+		r.sendVoterPolls() // They may have created the shard since.
+	}
+}
+
+func (r *replica) recordJoinedVoter(id group.MemberID, response *recovery.PollResponse) {
+	if !r.recovery.IsAwaitingInitialVoters() || response.HasEmptyDisk() {
+		return
+	}
+	if r.recovery.JoinedVoters = group.UniteMembers(r.recovery.JoinedVoters, []group.MemberID{id}); r.canCampaign() && r.getRank() == 0 {
+		r.election.deadline = r.manager.clock
 	}
 }

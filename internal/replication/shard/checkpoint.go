@@ -2,12 +2,14 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 const (
@@ -28,36 +30,37 @@ type checkpointer struct {
 	segment uint64
 	// rowBytes is the size of the rows in the file.
 	rowBytes int
-	// successor is the member that takes the place of a replica in phaseRetiring.
-	successor      memberID
+	// successor is the member that takes the place of a replica in recovery.PhaseRetiring.
+	successor      group.MemberID
 	lastCompaction compactionAttempt
 }
 
 // newCheckpoint describes an empty replica.
-func (m *ReplicaManager) newCheckpoint(shard topology.ShardID, member memberID) *checkpoint {
-	founding := getFoundingMembership(m.config.Cluster, shard)
+func (m *ReplicaManager) newCheckpoint(shard topology.ShardID, member group.MemberID) *checkpoint {
+	initial := group.GetInitialMembership(m.config.Cluster, shard)
 	return &checkpoint{
 		Identity:       m.identity,
 		Shard:          shard,
 		Member:         member,
 		RecoveryNumber: m.config.Cluster.GetRecoveryNumber(shard),
-		Newest:         founding,
-		Image:          image{Membership: founding},
+		Newest:         initial,
+		Image:          image{Membership: initial},
 		Log:            logRecord{Epoch: m.config.Random.Uint64()},
 	}
 }
 
-func (r *replica) captureCheckpoint(applied image, unapplied []*raftpb.Entry) *checkpoint {
+func (r *replica) captureCheckpoint(applied image, unapplied []raftnode.Entry) *checkpoint {
 	return &checkpoint{
 		Identity:       r.manager.identity,
 		Shard:          r.shard,
 		Member:         r.id,
 		RecoveryNumber: r.recoveryNumber,
-		Newest:         r.newest,
+		Newest:         r.recovery.Newest,
 		Image:          applied,
 		Log: logRecord{
-			Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(unapplied),
-			Runs: r.runs, IsUnwitnessed: r.recovery.isUnwitnessed, WitnessedNodeCount: r.recovery.witnessedNodeCount, DiskRunID: r.recovery.diskRunID,
+			Epoch: r.epoch, Sequence: r.sequence, HardState: r.raft.GetHardState(), Entries: unapplied,
+			Runs: r.recovery.Runs, IsUnwitnessed: r.recovery.IsUnwitnessed, WitnessedNodeCount: r.recovery.WitnessedNodeCount, DiskRunID: r.recovery.DiskRunID,
+			HasJoinedCreation: r.recovery.HasJoinedCreation,
 		},
 	}
 }
@@ -71,7 +74,7 @@ func (m *ReplicaManager) advanceCheckpoints() {
 	rowBytes := 0
 	for _, r := range m.replicas {
 		rowBytes += r.checkpointer.rowBytes
-		if r.phase == phaseRetiring && !r.checkpointer.isWriting {
+		if r.recovery.Phase == recovery.PhaseRetiring && !r.checkpointer.isWriting {
 			r.writeSuccessor()
 		}
 	}
@@ -85,7 +88,7 @@ func (m *ReplicaManager) advanceCheckpoints() {
 		m.log.witnessCopyOffset = m.witness.writtenOffset
 	}
 	for _, r := range m.replicas {
-		if r.phase != phaseRemoved && r.checkpointer.segment < m.log.checkpointSegment {
+		if r.recovery.Phase != recovery.PhaseRemoved && r.checkpointer.segment < m.log.checkpointSegment {
 			if !r.checkpointer.isWriting {
 				r.writeCurrentCheckpoint(func() { m.counters.Checkpoints++ })
 			}
@@ -111,7 +114,7 @@ func (m *ReplicaManager) isCheckpointDue(rowBytes int) bool {
 func (r *replica) writeCurrentCheckpoint(done func()) {
 	applied, rows, err := r.state.captureImage()
 	if !r.manager.setError(r.manager.wrapShardError(r.shard, err)) {
-		saved := r.captureCheckpoint(applied, r.log.getEntriesAfter(applied.Applied.Index))
+		saved := r.captureCheckpoint(applied, slices.Collect(r.raft.RangeEntriesAfter(applied.Applied.Index)))
 		r.writeCheckpoint(saved, rows, done)
 	}
 }
@@ -154,15 +157,15 @@ func (r *replica) writeCheckpoint(saved *checkpoint, rows rowTable, done func())
 
 // replaceWithEmpty retires the replica in favor of an empty one with the id successor. That is a tombstone
 // if the newest membership has removed successor.
-func (r *replica) replaceWithEmpty(successor memberID) {
-	if r.phase == phaseRetiring {
+func (r *replica) replaceWithEmpty(successor group.MemberID) {
+	if r.recovery.Phase == recovery.PhaseRetiring {
 		return
 	}
-	if r.hasLog(r.id) && r.manager.witness.getEvidence(r.shard).Committed.Index == 0 {
+	if r.recovery.HasLog(r.id) && r.manager.witness.getEvidence(r.shard).Committed.Index == 0 {
 		r.manager.saveEvidence(r.shard, r.getEvidence()) // The node is a witness now, and no report may have reached it yet.
 	}
-	r.stopRaft()
-	r.phase, r.checkpointer.successor = phaseRetiring, successor
+	r.raft.Stop()
+	r.recovery.Phase, r.checkpointer.successor = recovery.PhaseRetiring, successor
 	r.deferred, r.download = nil, nil
 }
 
@@ -175,7 +178,7 @@ func (r *replica) writeSuccessor() {
 	}
 	m := r.manager
 	empty := m.newCheckpoint(r.shard, r.checkpointer.successor)
-	empty.Newest = r.newest
+	empty.Newest = r.recovery.Newest
 	r.writeCheckpoint(empty, newRowTable(m.config.RankRow), func() { r.openSuccessor(empty) })
 }
 
@@ -197,12 +200,12 @@ func (r *replica) openSuccessor(empty *checkpoint) {
 		if m.setError(m.wrapShardError(r.shard, err)) || m.setError(m.wrapShardError(r.shard, m.insertLoadedReplica(successor, empty))) {
 			return
 		}
-		successor.checkpointer.segment, successor.witnesses = r.checkpointer.segment, r.witnesses // SetCluster may have run.
+		successor.checkpointer.segment, successor.recovery.Witnesses = r.checkpointer.segment, r.recovery.Witnesses // SetCluster may have run.
 		successor.beginRecovery()
-		if successor.phase == phaseRemoved {
+		if successor.recovery.Phase == recovery.PhaseRemoved {
 			r.logger.Info("replica was removed from this node")
 		} else {
-			r.logger.Info("created an empty replica", "generation", successor.id.getGeneration())
+			r.logger.Info("created an empty replica", "generation", successor.id.GetGeneration())
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
@@ -92,7 +93,7 @@ func (r *replica) needsCompaction() bool {
 
 func (r *replica) canStartCompaction() bool {
 	startAt := r.checkpointer.lastCompaction.getStartTime(r.manager.config.Retention.GetGeneration(r.state.rows.Table))
-	return r.phase == phaseActive && r.manager.clock >= startAt && !r.checkpointer.isWriting &&
+	return r.recovery.Phase == recovery.PhaseActive && r.manager.clock >= startAt && !r.checkpointer.isWriting &&
 		r.download == nil && r.state.records.GetLength() == r.state.recordLength
 }
 

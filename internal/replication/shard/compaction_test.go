@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
@@ -129,7 +130,7 @@ func TestEveryCompactedRecordLogDamaged(t *testing.T) {
 		repairNode(s.nodes[0], s.nodes[2])
 		repairNode(s.nodes[1], s.nodes[2])
 		// The third node is needed only if it, and not node 1, was in the last commit's quorum.
-		if !s.nodes[2].manager.findReplica(0).reachesEvidence(s.nodes[1].manager.findReplica(0).log.getLast()) {
+		if !s.nodes[2].manager.findReplica(0).recovery.ReachesEvidence(s.nodes[1].manager.findReplica(0).raft.GetLast()) {
 			repairNode(s.nodes[2], s.nodes[0])
 		}
 		s.requireSteadyState(15 * time.Second) // It looks up every acknowledged write.
@@ -156,7 +157,7 @@ func TestCompactionKeepsHistoriesDistinct(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	leader := s.nodes[0]
 	s.writeInterval = 0
-	var points []commitPoint
+	var points []recovery.CommitPoint
 	for index := range 20 {
 		leader.runOnLoop(leader.manager, func() {
 			leadership := leader.manager.findReplica(0).leadership
@@ -172,9 +173,9 @@ func TestCompactionKeepsHistoriesDistinct(t *testing.T) {
 	leader.restartWith(leader.fs)
 	r := leader.manager.findReplica(0)
 	for _, point := range points {
-		fork := commitPoint{point.position, recordPrefix{Length: point.records.Length - 50, Checksum: 1}}
-		if r.readRecordPrefix(fork.records.Length).isKnown() {
-			t.Fatalf("length=%d is not inside a gap", fork.records.Length)
+		fork := recovery.CommitPoint{Position: point.Position, Records: recovery.RecordPrefix{Length: point.Records.Length - 50, Checksum: 1}}
+		if r.readRecordPrefix(fork.Records.Length).IsKnown() {
+			t.Fatalf("length=%d is not inside a gap", fork.Records.Length)
 		}
 		if own, other := r.compareHistory(point), r.compareHistory(fork); own != relationCovered || other != relationConflicting {
 			t.Errorf("point=%+v has relation=%d, and its fork %d; expected %d and %d", point, own, other, relationCovered, relationConflicting)
@@ -188,13 +189,12 @@ func TestCompactedBatchWithoutADigestIsNoFork(t *testing.T) {
 	leader := s.nodes[0]
 	s.writeInterval = 0
 	s.runFor(tickInterval)
-	var points []commitPoint
+	var points []recovery.CommitPoint
 	for range 3 {
 		r := leader.manager.findReplica(0)
 		leader.runOnLoop(leader.manager, func() {
 			r.leadership.inflight = append(r.leadership.inflight, newBatch())
 			leader.requireNoError(r.raft.Propose(appendOperation(nil, operationPutRecord, "obsolete", nil)))
-			r.drainReady()
 		})
 		s.runFor(20 * time.Millisecond)
 		points = append(points, r.getAppliedPoint())
@@ -207,7 +207,7 @@ func TestCompactedBatchWithoutADigestIsNoFork(t *testing.T) {
 	s.requireSteadyState(15 * time.Second)
 	for _, node := range s.nodes {
 		r := node.manager.findReplica(0)
-		if prefix, relation := r.readRecordPrefix(points[1].records.Length), r.compareHistory(points[1]); prefix.isKnown() || relation != relationCovered {
+		if prefix, relation := r.readRecordPrefix(points[1].Records.Length), r.compareHistory(points[1]); prefix.IsKnown() || relation != relationCovered {
 			t.Errorf("node=%d: prefix=%+v relation=%d, expected a gap and %d", node.id, prefix, relation, relationCovered)
 		}
 	}

@@ -46,6 +46,8 @@ type Retention interface {
 	NewFilter(rows *rowtable.Table) recordlog.Filter
 }
 
+const defaultChunkBytes = 1 << 20
+
 // Tuning holds the thresholds that simulations lower in order to reach rare paths. A zero field
 // selects its default.
 type Tuning struct {
@@ -54,7 +56,7 @@ type Tuning struct {
 	// LogCacheBytes is the size of the applied entries that a replica keeps in memory. A leader keeps
 	// more for a follower that is behind: see getRetainedIndex. The default is 2 MiB.
 	LogCacheBytes int
-	// ChunkBytes is the size of one snapshot message. The default is 1 MiB.
+	// ChunkBytes is the size of one snapshot message, unless commits wait for it. The default is 1 MiB.
 	ChunkBytes int
 	// RecordSegmentBytes is the size of one file of a record log. The default is 64 MiB.
 	RecordSegmentBytes int64
@@ -66,7 +68,7 @@ func (tuning Tuning) applyDefaults() Tuning {
 	return Tuning{
 		CheckpointBytes:    cmp.Or(tuning.CheckpointBytes, 32<<20),
 		LogCacheBytes:      cmp.Or(tuning.LogCacheBytes, 2<<20),
-		ChunkBytes:         cmp.Or(tuning.ChunkBytes, 1<<20),
+		ChunkBytes:         cmp.Or(tuning.ChunkBytes, defaultChunkBytes),
 		RecordSegmentBytes: tuning.RecordSegmentBytes,
 		ReplacementTimeout: cmp.Or(tuning.ReplacementTimeout, 15*time.Second),
 	}

@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
@@ -104,7 +107,7 @@ func TestDamageIsMarkedAndKeptUntilTheReplicaHasRecovered(t *testing.T) {
 				node.restartWith(node.fs)
 				s.runFor(time.Second)
 				hasFiles := len(node.listFiles(storage.QuarantineInfix)) > 0 || name == "missing WAL"
-				if mark := node.manager.findReplica(0).getMark(); mark&markDamaged == 0 || !hasFiles {
+				if mark := node.manager.findReplica(0).recovery.GetMark(); mark&recovery.MarkDamaged == 0 || !hasFiles {
 					t.Fatalf("mark=%b files=%q, expected markDamaged and quarantined files", mark, node.listFiles(""))
 				}
 			}
@@ -164,10 +167,10 @@ func TestDamagedLeaderDoesNotStopAnIntactFollower(t *testing.T) {
 func TestRecordOfAnAbandonedHistoryIsNotReplayed(t *testing.T) {
 	for name, listRecords := range map[string]func(*replica) []logRecord{
 		"compacted entry": func(r *replica) []logRecord {
-			return []logRecord{{Sequence: r.sequence + 1, Entries: []entry{{Position: position{Term: 1, Index: 1}}}}}
+			return []logRecord{{Sequence: r.sequence + 1, Entries: []raftnode.Entry{{Position: group.Position{Term: 1, Index: 1}}}}}
 		},
 		"repeated sequence number": func(r *replica) []logRecord {
-			return []logRecord{{Sequence: r.sequence + 1}, {Sequence: r.sequence + 1, HardState: r.hardState}}
+			return []logRecord{{Sequence: r.sequence + 1}, {Sequence: r.sequence + 1, HardState: r.raft.GetHardState()}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -240,7 +243,7 @@ func TestEveryRecordLogDamaged(t *testing.T) {
 		for index, node := range s.nodes[:2] {
 			node.copyFile(quarantined, repaired)
 			node.copyFile(formatRecordsName(0, 0)+".tail"+storage.QuarantineInfix+"-1", repaired+".tail")
-			if node.restartWith(node.fs); node.manager.findReplica(0).log.getLast().Index > 0 {
+			if node.restartWith(node.fs); node.manager.findReplica(0).raft.GetLast().Index > 0 {
 				t.Fatal("the node has restored a log that is still damaged")
 			}
 			offset := int64(index+1) * disk.BlockSize
@@ -304,13 +307,13 @@ func TestRepairedRecordLogOfACopiedDirectoryKeepsThatMark(t *testing.T) {
 		node.crash()
 	}
 	node, records := s.nodes[0], formatRecordsName(0, 0)
-	node.requireNoError(writeMarks(node.fs, []byte{byte(markCopied), 0, 0}))
+	node.requireNoError(writeMarks(node.fs, []byte{byte(recovery.MarkCopied), 0, 0}))
 	node.copyFile(records, getRepairedName(0))
 	node.copyFile(records+".tail", getRepairedName(0)+".tail")
 	node.fs.FlipBit(records, 100, 0)
 	node.start()
-	if r := node.manager.findReplica(0); r.state.recordLength == 0 || r.getMark() != markCopied {
-		t.Errorf("recordLength=%d mark=%b, expected the records and markCopied", r.state.recordLength, r.getMark())
+	if r := node.manager.findReplica(0); r.state.recordLength == 0 || r.recovery.GetMark() != recovery.MarkCopied {
+		t.Errorf("recordLength=%d mark=%b, expected the records and markCopied", r.state.recordLength, r.recovery.GetMark())
 	}
 }
 
@@ -330,7 +333,7 @@ func TestKnownBugDifferentDamageToEveryWALHaltsTheSite(t *testing.T) {
 	})
 }
 
-// Without its checkpoint the node first creates the founding member, which then learns that it was removed.
+// Without its checkpoint the node first creates the initial member, which then learns that it was removed.
 func TestMemberThatHasReturnedKeepsItsDamageMark(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	node := s.nodes[1]
@@ -346,8 +349,8 @@ func TestMemberThatHasReturnedKeepsItsDamageMark(t *testing.T) {
 	node.start()
 	s.nodes[2].start()
 	s.runFor(3 * time.Second)
-	if r := node.manager.findReplica(0); r.id != member || r.getMark()&markDamaged == 0 || len(node.listFiles("shard-0.records.quarantine")) == 0 {
-		t.Fatalf("member=%d mark=%b files=%q, expected member=%d, markDamaged and quarantined files", r.id, r.getMark(), node.listFiles("shard-0"), member)
+	if r := node.manager.findReplica(0); r.id != member || r.recovery.GetMark()&recovery.MarkDamaged == 0 || len(node.listFiles("shard-0.records.quarantine")) == 0 {
+		t.Fatalf("member=%d mark=%b files=%q, expected member=%d, markDamaged and quarantined files", r.id, r.recovery.GetMark(), node.listFiles("shard-0"), member)
 	}
 	s.startAll()
 	s.requireSteadyState(15 * time.Second)
@@ -356,7 +359,7 @@ func TestMemberThatHasReturnedKeepsItsDamageMark(t *testing.T) {
 	})
 }
 
-// Node 2 knows that the founding member was removed, but not that node 1 has returned since.
+// Node 2 knows that the initial member was removed, but not that node 1 has returned since.
 func TestTombstoneKeepsQuarantinedFiles(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	node := s.nodes[1]
@@ -367,7 +370,7 @@ func TestTombstoneKeepsQuarantinedFiles(t *testing.T) {
 	s.setDrained(1, false)
 	s.waitUntil(time.Minute, "node 1 is a voter", func() bool {
 		r := node.manager.findReplica(0)
-		return r.phase == phaseActive && r.newest.hasVoter(r.id)
+		return r.recovery.Phase == recovery.PhaseActive && r.recovery.Newest.HasVoter(r.id)
 	})
 	for _, stopped := range s.nodes {
 		stopped.crash()
@@ -377,8 +380,8 @@ func TestTombstoneKeepsQuarantinedFiles(t *testing.T) {
 	node.start()
 	s.nodes[2].start()
 	s.runFor(3 * time.Second)
-	if r := node.manager.findReplica(0); r.phase != phaseRemoved || len(node.listFiles("shard-0.records.quarantine")) == 0 {
-		t.Fatalf("phase=%d files=%q, expected a tombstone beside quarantined files", r.phase, node.listFiles("shard-0"))
+	if r := node.manager.findReplica(0); r.recovery.Phase != recovery.PhaseRemoved || len(node.listFiles("shard-0.records.quarantine")) == 0 {
+		t.Fatalf("phase=%d files=%q, expected a tombstone beside quarantined files", r.recovery.Phase, node.listFiles("shard-0"))
 	}
 }
 
@@ -418,7 +421,7 @@ func TestDamageToTheLastFrameOfTwoWALsStopsTheShard(t *testing.T) {
 		t.Fatalf("the shard has a leader without an intact copy of index=%d", index)
 	}
 	for _, node := range s.nodes[:2] {
-		if mark := node.manager.findReplica(0).getMark(); mark&markDamaged == 0 {
+		if mark := node.manager.findReplica(0).recovery.GetMark(); mark&recovery.MarkDamaged == 0 {
 			t.Errorf("node=%d has mark=%d, expected markDamaged", node.id, mark)
 		}
 	}

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 func TestVoteRequestOfADemotedMemberIsIgnored(t *testing.T) {
@@ -20,7 +20,7 @@ func TestVoteRequestOfADemotedMemberIsIgnored(t *testing.T) {
 	s.nodes[3].crash()
 	s.runFor(time.Second)
 	s.nodes[1].deliverEnvelope(&envelope{
-		From: makeMemberID(0, 2), To: makeMemberID(0, 1), Raft: &raftMessage{Type: raftpb.MsgVote, Term: term, LogTerm: term - 1, Index: 1 << 20},
+		From: group.MakeMemberID(0, 2), To: group.MakeMemberID(0, 1), Raft: &raftMessage{Type: raftnode.Vote, Term: term, LogTerm: term - 1, Index: 1 << 20},
 	})
 	s.runFor(tickInterval)
 	if status := s.nodes[1].manager.GetStatus()[0]; status.Term >= term {
@@ -31,10 +31,10 @@ func TestVoteRequestOfADemotedMemberIsIgnored(t *testing.T) {
 func TestDrainedVotersDoNotPassLeadershipAround(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool {
-		if sent.Raft != nil && sent.Raft.Type == raftpb.MsgTimeoutNow {
+		if sent.Raft != nil && sent.Raft.Type == raftnode.TimeoutNow {
 			t.Error("leadership was handed to a drained node")
 		}
-		return sent.Raft != nil && sent.Raft.Type == raftpb.MsgHeartbeatResp // It would say that its sender declines.
+		return sent.Raft != nil && sent.Raft.Type == raftnode.HeartbeatResponse // It would say that its sender declines.
 	}
 	for index := range s.nodes {
 		s.setDrained(index, true)
@@ -45,7 +45,7 @@ func TestDrainedVotersDoNotPassLeadershipAround(t *testing.T) {
 func TestLeaderElectedAfterItsDemotionStepsDown(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	commitDemotionOnLeaderOnly(s)
-	s.waitForRoleOfNode1(raft.StateLeader)
+	s.waitForRoleOfNode1(raftnode.Leader)
 	s.nodes[3].crash() // Node 1 now needs node 0, which ignores it, while node 2 follows it.
 	s.isDropped = nil
 	s.waitForCommit(2*time.Second, 0)
@@ -54,9 +54,9 @@ func TestLeaderElectedAfterItsDemotionStepsDown(t *testing.T) {
 }
 
 // commitDemotionOnLeaderOnly commits the demotion of node 1 on node 0, whose messages are lost from then on.
-func commitDemotionOnLeaderOnly(s *testSite) membership {
+func commitDemotionOnLeaderOnly(s *testSite) group.Membership {
 	first := s.nodes[0].manager.findReplica(0)
-	isDemoted := func() bool { return !first.state.membership.hasVoter(makeMemberID(0, 1)) }
+	isDemoted := func() bool { return !first.state.membership.HasVoter(group.MakeMemberID(0, 1)) }
 	s.isDropped = func(from, _ topology.NodeID, _ *envelope) bool { return from == 0 && isDemoted() }
 	s.setDrained(1, true)
 	s.waitForJointMembership()
@@ -66,8 +66,8 @@ func commitDemotionOnLeaderOnly(s *testSite) membership {
 }
 
 // waitForRoleOfNode1 takes small steps, because a role can last less than a round trip.
-func (s *testSite) waitForRoleOfNode1(role raft.StateType) {
-	for deadline := s.now + time.Second; s.nodes[1].manager.findReplica(0).role != role; s.runFor(10 * time.Microsecond) {
+func (s *testSite) waitForRoleOfNode1(role raftnode.Role) {
+	for deadline := s.now + time.Second; s.nodes[1].manager.findReplica(0).raft.GetRole() != role; s.runFor(10 * time.Microsecond) {
 		if s.now > deadline {
 			s.t.Fatalf("node 1 did not reach role=%v\n%s", role, s.describe())
 		}
@@ -75,18 +75,18 @@ func (s *testSite) waitForRoleOfNode1(role raft.StateType) {
 }
 
 func TestCandidateThatLearnsOfItsDemotionIsNotElected(t *testing.T) {
-	for _, role := range []raft.StateType{raft.StatePreCandidate, raft.StateCandidate} {
+	for _, role := range []raftnode.Role{raftnode.PreCandidate, raftnode.Candidate} {
 		t.Run(role.String(), func(t *testing.T) {
 			s := startTestSite(t, 3, 1)
 			committed := commitDemotionOnLeaderOnly(s)
 			demoted := s.nodes[1].manager.findReplica(0)
 			s.waitForRoleOfNode1(role)
 			s.nodes[1].deliverEnvelope(&envelope{
-				From: makeMemberID(0, 0), To: demoted.id, PollAnswer: &pollAnswer{Nonce: demoted.recovery.nonce, Evidence: evidence{Membership: committed}},
+				From: group.MakeMemberID(0, 0), To: demoted.id, PollResponse: &recovery.PollResponse{Nonce: demoted.recovery.Nonce, Evidence: recovery.Evidence{Membership: committed}},
 			})
 			s.runFor(tickInterval / 2)
-			if demoted.role != raft.StateFollower {
-				t.Errorf("node 1 has role=%v after it learned of its demotion", demoted.role)
+			if demoted.raft.GetRole() != raftnode.Follower {
+				t.Errorf("node 1 has role=%v after it learned of its demotion", demoted.raft.GetRole())
 			}
 			s.nodes[0].restartWith(s.nodes[0].fs)
 			s.isDropped = nil
@@ -101,9 +101,9 @@ func TestDemotedLeaderStepsDownIfNoVoterHasAppliedTheDemotion(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	oldDisk := s.nodes[0].fs.Clone()
 	committed := commitDemotionOnLeaderOnly(s)
-	s.waitForRoleOfNode1(raft.StateLeader)
+	s.waitForRoleOfNode1(raftnode.Leader)
 	s.nodes[0].restartWith(oldDisk)
-	s.nodes[0].manager.findReplica(0).learnMembership(committed) // As from a learner's poll answer.
+	s.nodes[0].manager.findReplica(0).learnMembership(committed) // As from a learner's poll response.
 	s.isDropped = nil
 	s.waitForCommit(2*time.Second, 0)
 	s.requireSteadyState(5 * time.Second)
@@ -114,11 +114,11 @@ func TestPolledVoterIgnoresTheVotersThatThePollOmits(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	committed := commitDemotionOnLeaderOnly(s)
 	s.isDropped = isolateNode(2)
-	node, voter := s.nodes[2], makeMemberID(0, 2)
-	node.deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: voter, PollRequest: &pollRequest{Newest: committed}})
+	node, voter := s.nodes[2], group.MakeMemberID(0, 2)
+	node.deliverEnvelope(&envelope{From: group.MakeMemberID(0, 0), To: voter, PollRequest: &pollRequest{Newest: committed}})
 	s.runFor(tickInterval)
 	node.restartWith(node.fs)
-	if newest := node.manager.findReplica(0).newest; newest.hasVoter(makeMemberID(0, 1)) {
+	if newest := node.manager.findReplica(0).recovery.Newest; newest.HasVoter(group.MakeMemberID(0, 1)) {
 		t.Errorf("node 2 has membership=%+v after a restart, expected version=%d", newest, committed.Version)
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
@@ -45,7 +47,7 @@ func listSiteShards(cluster *topology.Cluster, node topology.NodeID) []topology.
 }
 
 // describeIdentity names everything that must stay fixed for the life of a data directory. The sites and
-// their shard counts route ids, and the founding placement names the initial voters.
+// their shard counts route ids, and the initial placement names the initial voters.
 func describeIdentity(cluster *topology.Cluster, node topology.NodeID) string {
 	cluster = cluster.LimitToMapVersion(cluster.Sites[node.GetSiteIndex()].MapVersion)
 	var sites []string
@@ -198,7 +200,7 @@ func (m *ReplicaManager) startLoadingReplica(shard topology.ShardID, damages map
 }
 
 // findMissingCheckpoints follows replayLog. A replica's checkpoint is written before its record log, and that of a
-// founding member before any WAL record.
+// initial member before any WAL record.
 func (m *ReplicaManager) findMissingCheckpoints(shards []topology.ShardID, names []string, damages map[topology.ShardID]replicaDamage) error {
 	for _, shard := range shards {
 		isExpected := recordlog.ContainsStore(names, m.getRecordsName(shard)) || (m.isCreatedWithDirectory(shard) && m.log.wal.GetSize() > 0)
@@ -213,21 +215,21 @@ func (m *ReplicaManager) findMissingCheckpoints(shards []topology.ShardID, names
 	return nil
 }
 
-func (m *ReplicaManager) isFounder(shard topology.ShardID) bool {
+func (m *ReplicaManager) isInitial(shard topology.ShardID) bool {
 	return slices.Contains(m.config.Cluster.GetFoundingReplicas(shard), m.config.Node)
 }
 
-// createMissingReplica creates the watermark's member, or else a founding one. If the membership has changed since,
+// createMissingReplica creates the watermark's member, or else an initial one. If the membership has changed since,
 // its poll tells it so. Any other member is created by the first message for it.
 func (m *ReplicaManager) createMissingReplica(shard topology.ShardID, names []string) error {
-	var member memberID
+	var member group.MemberID
 	if !slices.Contains(names, identityName) { // A directory that is in use may be of another incarnation.
 		member = m.loadWatermark(shard).Member
 	}
-	if member == 0 && !m.isFounder(shard) {
+	if member == 0 && !m.isInitial(shard) {
 		return nil
 	}
-	return m.createReplica(m.newCheckpoint(shard, cmp.Or(member, makeMemberID(0, m.config.Node))))
+	return m.createReplica(m.newCheckpoint(shard, cmp.Or(member, group.MakeMemberID(0, m.config.Node))))
 }
 
 // createReplica blocks.
@@ -259,10 +261,11 @@ func (m *ReplicaManager) makeRecordOptions(saved *checkpoint) recordlog.Options 
 func startLoadingState(config Config, r *replica, saved *checkpoint, options recordlog.Options) (wait func() error) {
 	waitForRows := sync.OnceValues(func() (state, error) { return restoreState(&saved.Image, config.RankRow) })
 	go func() { _, _ = waitForRows() }() // A pure function, so the result is deterministic.
-	r.log.compacted, r.checkpointer.rowBytes = saved.Image.Applied, len(saved.Image.Rows)
+	r.raft.InstallSnapshot(saved.Image.Applied)
+	r.checkpointer.rowBytes = len(saved.Image.Rows)
 	name := formatRecordsName(r.shard, r.recoveryNumber)
-	if r.newest.hasRemoved(r.id) {
-		r.phase = phaseRemoved
+	if r.recovery.Newest.HasRemoved(r.id) {
+		r.recovery.Phase = recovery.PhaseRemoved
 		return func() (err error) {
 			r.state, err = waitForRows()
 			return errors.Join(err, recordlog.Remove(config.FS, name))
@@ -281,7 +284,7 @@ func startLoadingState(config Config, r *replica, saved *checkpoint, options rec
 
 func (m *ReplicaManager) insertLoadedReplica(r *replica, saved *checkpoint) error {
 	m.insertReplica(r)
-	if r.phase == phaseRemoved {
+	if r.recovery.Phase == recovery.PhaseRemoved {
 		return nil
 	}
 	return r.replayRecord(&saved.Log)

@@ -116,7 +116,7 @@ func TestDiskAndMemoryStayBounded(t *testing.T) {
 	s.nodes[2].crash()
 	s.runFor(30 * time.Second)
 	manager := s.nodes[0].manager
-	if size := manager.findReplica(0).log.size; size > 2*testTuning.LogCacheBytes {
+	if size := manager.findReplica(0).raft.GetLogSize(); size > 2*testTuning.LogCacheBytes {
 		t.Errorf("log cache size=%d, limit=%d", size, testTuning.LogCacheBytes)
 	}
 	if count := manager.log.appendedOffset - manager.log.checkpointOffset; count > testTuning.CheckpointBytes {

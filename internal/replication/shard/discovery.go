@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 // discoveryInterval also delays the first query, until the node has connected.
@@ -20,12 +22,12 @@ type discovery struct {
 }
 
 func (m *ReplicaManager) beginDiscovery() {
-	if slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.log.getLast().Index > 0 }) || !m.isReplicated() {
+	if slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.raft.GetLast().Index > 0 }) || !m.isReplicated() {
 		return
 	}
 	m.discovery = discovery{pendingShards: map[topology.NodeID][]topology.ShardID{}, nextQuery: discoveryInterval}
 	for _, shard := range listSiteShards(m.config.Cluster, m.config.Node) {
-		for _, node := range selectWitnesses(m.config.Cluster, shard, m.config.Node).listConfirming() {
+		for _, node := range recovery.SelectWitnesses(m.config.Cluster, shard, m.config.Node).ListConfirming() {
 			m.discovery.pendingShards[node] = append(m.discovery.pendingShards[node], shard)
 		}
 	}
@@ -34,7 +36,7 @@ func (m *ReplicaManager) beginDiscovery() {
 // IsDiscovering reports whether this node may be a voter without knowing it. Witnesses that are down delay it only briefly.
 func (m *ReplicaManager) IsDiscovering() bool {
 	for _, shards := range m.discovery.pendingShards {
-		if m.clock < discoveryInterval+witnessTimeout && slices.ContainsFunc(shards, func(shard topology.ShardID) bool { return m.findReplica(shard) == nil }) {
+		if m.clock < discoveryInterval+recovery.WitnessTimeout && slices.ContainsFunc(shards, func(shard topology.ShardID) bool { return m.findReplica(shard) == nil }) {
 			return true
 		}
 	}
@@ -59,13 +61,13 @@ func (m *ReplicaManager) advanceDiscovery() {
 }
 
 // receiveDiscoveryResponse creates the voter that the witness names. If that has been replaced since, its poll tells it so.
-func (m *ReplicaManager) receiveDiscoveryResponse(from topology.NodeID, shard topology.ShardID, known membership) {
+func (m *ReplicaManager) receiveDiscoveryResponse(from topology.NodeID, shard topology.ShardID, known group.Membership) {
 	index := slices.Index(m.discovery.pendingShards[from], shard)
 	if index < 0 {
 		return
 	}
 	m.discovery.pendingShards[from] = slices.Delete(m.discovery.pendingShards[from], index, index+1)
-	if member, found := known.findMember(m.config.Node); found && known.hasVoter(member) && m.canHostMember(shard, member) {
+	if member, found := known.FindMember(m.config.Node); found && known.HasVoter(member) && m.canHostMember(shard, member) {
 		m.createEmptyReplica(shard, member)
 	}
 }

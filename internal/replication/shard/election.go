@@ -3,18 +3,18 @@ package shard
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 // journal/election-timing.md derives these values.
 const (
 	// overdueTimeout is how late a leader's next message must be before the first-ranked follower campaigns.
 	overdueTimeout = 250 * time.Millisecond
-	// electionTimeout is the resulting silence if the leader sends only heartbeats, or is unknown.
+	// electionTimeout is the resulting timeout if the leader sends only heartbeats, or is unknown.
 	electionTimeout = tickInterval + overdueTimeout
 	// messageGapDecay is the time in which a follower lowers the expected gap by tickInterval.
 	messageGapDecay = 10 * time.Second
@@ -43,7 +43,7 @@ type election struct {
 	// stallTimeout is twice the longest recent gap. On saturated machines stalls grow
 	// gradually, and a successor would be as slow.
 	stallTimeout time.Duration
-	lastLeader   memberID
+	lastLeader   group.MemberID
 	// leaderChangedAt is when the replica last gained, changed or lost its leader.
 	leaderChangedAt time.Duration
 	// campaignCount is the number of terms that this replica has started since it last knew a leader.
@@ -52,10 +52,10 @@ type election struct {
 
 // hasElectionTimer is false while the replica awaits its own disk: a new term would only add to that wait.
 func (r *replica) hasElectionTimer() bool {
-	return r.phase <= phaseActive && r.role != raft.StateLeader && r.isLogDurable()
+	return r.recovery.Phase <= recovery.PhaseActive && r.raft.GetRole() != raftnode.Leader && r.isLogDurable()
 }
 
-func (r *replica) recordLeaderContact(leader memberID) {
+func (r *replica) recordLeaderContact(leader group.MemberID) {
 	e, clock := &r.election, r.manager.clock
 	gap := clock - e.lastContact
 	e.messageGap = min(max(gap, e.messageGap-gap/(messageGapDecay/tickInterval)), tickInterval)
@@ -96,10 +96,10 @@ func (r *replica) isBackingOff() bool {
 
 // repeatVoteRequests keeps a lost request or vote from costing the whole backoff. The term must be durable.
 func (r *replica) repeatVoteRequests() {
-	last := r.log.getLast()
-	for _, voter := range r.state.membership.listVoters() {
+	last := r.raft.GetLast()
+	for _, voter := range r.state.membership.ListVoters() {
 		if voter != r.id {
-			r.sendEnvelope(&envelope{To: voter, Raft: &raftMessage{Type: raftpb.MsgVote, Term: r.hardState.Term, LogTerm: last.Term, Index: last.Index}})
+			r.sendEnvelope(&envelope{To: voter, Raft: &raftMessage{Type: raftnode.Vote, Term: r.raft.GetTerm(), LogTerm: last.Term, Index: last.Index}})
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (r *replica) setElectionTimer(delay time.Duration) {
 
 // getRank counts the voters, other than the last leader, that should lead in preference to this one.
 func (r *replica) getRank() (rank int) {
-	for _, voter := range r.state.membership.listVoters() {
+	for _, voter := range r.state.membership.ListVoters() {
 		if voter != r.election.lastLeader && r.getPreference(voter) < r.getPreference(r.id) {
 			rank++
 		}
@@ -120,33 +120,32 @@ func (r *replica) getRank() (rank int) {
 }
 
 // recordSentMessage gives an election a full timeout from when its request or vote leaves this node.
-func (r *replica) recordSentMessage(message *raftpb.Message) {
-	if message.GetType() == raftpb.MsgVote || (message.GetType() == raftpb.MsgVoteResp && !message.GetReject()) {
+func (r *replica) recordSentMessage(message *raftMessage) {
+	if message.Type == raftnode.Vote || (message.Type == raftnode.VoteResponse && !message.Reject) {
 		r.resetElectionTimer()
 	}
 }
 
 func (r *replica) canCampaign() bool {
-	hasRecovered := r.phase == phaseActive && r.reachesEvidence(r.log.getLast())
+	hasRecovered := r.recovery.Phase == recovery.PhaseActive && r.recovery.ReachesEvidence(r.raft.GetLast())
 	if failpoint.IsEnabled("campaign_while_behind") {
-		hasRecovered = r.raft != nil
+		hasRecovered = r.raft.IsRunning()
 	}
 	// Raft would count the votes of the applied membership.
-	return hasRecovered && !r.manager.isShuttingDown && r.newest.hasVoter(r.id) && r.state.membership.Version == r.newest.Version
+	return hasRecovered && !r.recovery.IsAwaitingInitialVoters() && !r.manager.isShuttingDown && r.recovery.Newest.HasVoter(r.id) && r.state.membership.Version == r.recovery.Newest.Version
 }
 
 // handleElectionTimeout polls the other members, which is also how a replica that was removed while it
 // was away finds out, and starts a pre-vote if it may.
 func (r *replica) handleElectionTimeout() {
 	r.setElectionTimer(tickInterval)
-	wasPolling := r.phase == phasePolling
+	wasPolling := r.recovery.Phase == recovery.PhasePolling
 	r.repeatPoll()
 	// Replicas end their waits for witnesses together, and the end of the poll has set the timer by rank.
 	if r.canCampaign() && !wasPolling {
-		_ = r.raft.Campaign() // Cannot fail.
-		r.drainReady()
+		r.raft.Campaign()
 	} else {
-		r.forgetLeader()
+		r.raft.ForgetLeader()
 	}
 }
 
@@ -155,31 +154,24 @@ func (r *replica) handleElectionTimeout() {
 func (m *ReplicaManager) ReportDisconnect(now time.Duration, node topology.NodeID) {
 	m.advanceClock(now)
 	for _, r := range m.replicas {
-		if r.role == raft.StateFollower && r.leader != 0 && r.leader.getNode() == node {
+		if r.raft.GetRole() == raftnode.Follower && r.raft.GetLeader() != 0 && r.raft.GetLeader().GetNode() == node {
 			r.election.leaseDeadline = m.clock
 			r.setElectionTimer(disconnectDelay)
 		}
 	}
 }
 
-func (r *replica) admitVoteRequest(candidate memberID, message *raftMessage) bool {
-	candidateLast := position{Term: message.LogTerm, Index: message.Index}
-	if !r.isElectable(candidateLast) && !failpoint.IsEnabled("vote_ignores_target") {
+func (r *replica) admitVoteRequest(candidate group.MemberID, message *raftMessage) bool {
+	candidateLast := group.Position{Term: message.LogTerm, Index: message.Index}
+	if !r.recovery.IsElectable(candidateLast) && !failpoint.IsEnabled("vote_ignores_target") {
 		return false
 	}
 	// Followers are not ticked, so the library's lease lasts until it is told to forget the leader.
-	if message.Term > r.hardState.Term && (r.manager.clock >= r.election.leaseDeadline || candidate == r.leader) {
-		if r.leader != 0 && candidateLast.isBefore(r.log.getLast()) {
+	if message.Term > r.raft.GetTerm() && (r.manager.clock >= r.election.leaseDeadline || candidate == r.raft.GetLeader()) {
+		if r.raft.GetLeader() != 0 && candidateLast.IsBefore(r.raft.GetLast()) {
 			r.election.deadline = r.manager.clock // The candidate cannot win, so the rank delay would gain nothing.
 		}
-		r.forgetLeader()
+		r.raft.ForgetLeader()
 	}
 	return true
-}
-
-func (r *replica) forgetLeader() {
-	if r.raft != nil {
-		_ = r.raft.ForgetLeader() // Cannot fail.
-		r.drainReady()
-	}
 }

@@ -4,10 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
@@ -83,8 +82,8 @@ func TestLeadershipReturnsOnlyAfterSlowDisksHaveRecovered(t *testing.T) {
 
 func TestDrainedLeaderWaitsForTheFlushesOfItsSuccessor(t *testing.T) {
 	s := startTestSite(t, 3, 0)
-	for _, node := range s.nodes {
-		node.maxDiskDelay = 500 * time.Millisecond
+	for _, node := range s.nodes { // Erratic disks would move the leadership before the drain.
+		node.minDiskDelay, node.maxDiskDelay = 400*time.Millisecond, 420*time.Millisecond
 	}
 	s.runFor(3 * time.Second)
 	before := s.countElections()
@@ -165,7 +164,7 @@ func TestGraduallyGrowingStallsCauseNoElection(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	leader, before := s.nodes[0], s.countElections()
 	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool {
-		return sent.Raft != nil && sent.Raft.Type == raftpb.MsgTimeoutNow // A saturated site has no follower to yield to.
+		return sent.Raft != nil && sent.Raft.Type == raftnode.TimeoutNow // A saturated site has no follower to yield to.
 	}
 	for _, millis := range []time.Duration{200, 240, 290, 350, 430, 550} {
 		leader.isPaused = true

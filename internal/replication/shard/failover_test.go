@@ -4,10 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
@@ -35,7 +34,7 @@ func TestFailoverTime(t *testing.T) {
 				s.runFor(s.drawDelay(time.Second))
 				injectFault(s.nodes[0])
 				slowest = max(slowest, s.waitForCommit(500*time.Millisecond, 0))
-				if term := s.findLeader(0).manager.findReplica(0).hardState.Term; term != 2 {
+				if term := s.findLeader(0).manager.findReplica(0).raft.GetTerm(); term != 2 {
 					t.Errorf("seed=%d: term=%d, expected 2: the vote was split", seed, term)
 				}
 			}
@@ -49,10 +48,10 @@ func TestDisconnectShortensFailover(t *testing.T) {
 	reportDisconnect := func(node *testNode) {
 		node.runOnLoop(node.manager, func() { node.manager.ReportDisconnect(node.manager.now, s.nodes[0].id) })
 	}
-	term := s.findLeader(0).manager.findReplica(0).hardState.Term
+	term := s.findLeader(0).manager.findReplica(0).raft.GetTerm()
 	reportDisconnect(s.nodes[1])
 	s.runFor(time.Second)
-	if actual := s.findLeader(0).manager.findReplica(0).hardState.Term; actual != term {
+	if actual := s.findLeader(0).manager.findReplica(0).raft.GetTerm(); actual != term {
 		t.Fatalf("term=%d after a false report at one follower, expected %d", actual, term)
 	}
 	s.nodes[0].crash()
@@ -145,7 +144,7 @@ func TestElectionFinishesOnSlowDisks(t *testing.T) {
 	}
 	s.nodes[0].crash()
 	s.waitForCommit(20*time.Second, 0)
-	if term := s.findLeader(0).manager.findReplica(0).hardState.Term; term > 5 {
+	if term := s.findLeader(0).manager.findReplica(0).raft.GetTerm(); term > 5 {
 		t.Errorf("term=%d, expected at most 5", term)
 	}
 }
@@ -178,7 +177,7 @@ func TestBatchCostsOneAppendAndOneAcknowledgementPerFollower(t *testing.T) {
 		t.Errorf("messageCount=%d, expected 4", count)
 	}
 	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool {
-		if sent.Raft == nil || (sent.Raft.Type != raftpb.MsgHeartbeat && sent.Raft.Type != raftpb.MsgHeartbeatResp) {
+		if sent.Raft == nil || (sent.Raft.Type != raftnode.Heartbeat && sent.Raft.Type != raftnode.HeartbeatResponse) {
 			t.Errorf("an idle node sent envelope=%+v", sent)
 		}
 		return false
@@ -195,7 +194,7 @@ func startSiteWithBackedOffCandidate(t *testing.T) (*testSite, *replica) {
 	s := startTestSite(t, 3, 0)
 	s.nodes[0].crash()
 	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
-		return sent.Raft != nil && (sent.Raft.Type == raftpb.MsgVoteResp || from == 2 && sent.Raft.Type == raftpb.MsgPreVote)
+		return sent.Raft != nil && (sent.Raft.Type == raftnode.VoteResponse || from == 2 && sent.Raft.Type == raftnode.PreVote)
 	}
 	candidate := s.nodes[1].manager.findReplica(0)
 	s.waitUntil(10*time.Second, "node 1 has backed off", func() bool { return candidate.election.campaignCount > maxBackoffShift })
@@ -206,7 +205,7 @@ func startSiteWithBackedOffCandidate(t *testing.T) (*testSite, *replica) {
 func TestBackedOffCandidateRepeatsItsVoteRequest(t *testing.T) {
 	s, _ := startSiteWithBackedOffCandidate(t)
 	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
-		return from == 2 && sent.Raft != nil && sent.Raft.Type == raftpb.MsgPreVote
+		return from == 2 && sent.Raft != nil && sent.Raft.Type == raftnode.PreVote
 	}
 	s.waitForCommit(time.Second, 0)
 }
@@ -215,11 +214,11 @@ func TestBackoffEndsWhenTheElectionIsLost(t *testing.T) {
 	s, candidate := startSiteWithBackedOffCandidate(t)
 	for _, node := range []topology.NodeID{0, 2} {
 		s.nodes[1].deliverEnvelope(&envelope{
-			From: makeMemberID(0, node), To: candidate.id, Raft: &raftMessage{Type: raftpb.MsgVoteResp, Term: candidate.hardState.Term, Reject: true},
+			From: group.MakeMemberID(0, node), To: candidate.id, Raft: &raftMessage{Type: raftnode.VoteResponse, Term: candidate.raft.GetTerm(), Reject: true},
 		})
 	}
-	term := candidate.hardState.Term
-	s.waitUntil(time.Second, "node 1 campaigns again", func() bool { return candidate.hardState.Term > term })
+	term := candidate.raft.GetTerm()
+	s.waitUntil(time.Second, "node 1 campaigns again", func() bool { return candidate.raft.GetTerm() > term })
 }
 
 func TestBackoffOfAVoterEndsWhenItsCandidateRestarts(t *testing.T) {
@@ -227,8 +226,8 @@ func TestBackoffOfAVoterEndsWhenItsCandidateRestarts(t *testing.T) {
 	voter := s.nodes[2].manager.findReplica(0)
 	voter.election.campaignCount = maxBackoffShift + 1
 	voter.resetElectionTimer()
-	s.nodes[1].restartWith(s.nodes[1].fs) // It polls, but cannot campaign while node 0 is silent.
-	s.waitUntil(time.Second, "node 2 starts a pre-vote", func() bool { return voter.role == raft.StatePreCandidate })
+	s.nodes[1].restartWith(s.nodes[1].fs) // It polls, but cannot campaign while node 0 is unresponsive.
+	s.waitUntil(time.Second, "node 2 starts a pre-vote", func() bool { return voter.raft.GetRole() == raftnode.PreCandidate })
 }
 
 // Its caller would otherwise acknowledge the batch once the previous one has committed.
@@ -236,7 +235,7 @@ func TestDroppedProposalStopsTheNode(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	manager := s.nodes[0].manager
 	r := manager.findReplica(0)
-	r.raft.TransferLeader(uint64(makeMemberID(0, 1))) // The library drops proposals meanwhile, and the supervisor does not know.
+	r.raft.TransferLeadership(group.MakeMemberID(0, 1)) // The library drops proposals meanwhile, and the supervisor does not know.
 	r.leadership.PutRow("row", nil)
 	if r.leadership.Propose(); manager.err == nil {
 		t.Error("err=nil, expected the dropped proposal to stop the manager")

@@ -5,29 +5,25 @@ import (
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 )
 
 //go:generate go tool msgp -file format.go -io=false -tests=false -unexported
-//msgp:vartuple hardState image checkpoint logRecord watermark witnessRecord
+//msgp:vartuple image checkpoint logRecord watermark witnessRecord
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace topology.ShardID with:uint32
-//msgp:replace memberID with:uint64
+//msgp:replace group.MemberID with:uint64
 
 // diskVersion is the first byte of a WAL record and of a checkpoint.
 const diskVersion = 6
 
 // blob is declared here so that the array limit of message.go does not apply to it.
 type blob []byte
-
-// hardState is Raft's persistent state. Commit may lag on disk.
-type hardState struct {
-	Term, Vote, Commit uint64
-}
 
 // logRecord is one replica's write to the WAL. Entries replace any others at or above their indexes.
 type logRecord struct {
@@ -36,23 +32,24 @@ type logRecord struct {
 	Epoch uint64
 	// Sequence numbers the records of an epoch from 1.
 	Sequence  uint64
-	HardState hardState
-	Entries   []entry
+	HardState raftnode.HardState
+	Entries   []raftnode.Entry
 	// Runs and Newest are nil if they have not changed.
-	Runs   runTable
-	Newest *membership
+	Runs   group.RunTable
+	Newest *group.Membership
 	// Witnessed is set, with no other field, in a record that belongs to no replica.
 	Witnessed []witnessRecord
-	// These three are meaningful only beside Runs.
+	// These four are meaningful only beside Runs.
 	IsUnwitnessed      bool
 	WitnessedNodeCount int
 	DiskRunID          uint64
+	HasJoinedCreation  bool
 }
 
 // witnessRecord is what a shard's leaders have reported to this node.
 type witnessRecord struct {
 	Shard    topology.ShardID
-	Evidence evidence
+	Evidence recovery.Evidence
 	// Selection holds the shard's witnesses in this node's site when this node was last one of them. It is nil once the
 	// record has been passed on. See witness_successor.go.
 	Selection []topology.NodeID
@@ -60,7 +57,7 @@ type witnessRecord struct {
 	// record can contradict a disk, but not confirm one.
 	IsOutdated bool
 	// Displaced is the record that a passed-on one has replaced, until a leader has found its own history to cover it.
-	Displaced      *evidence
+	Displaced      *recovery.Evidence
 	RecoveryNumber uint32
 	// savedAt is a ReplicaManager.clock value, or 0 for a record that an earlier process saved.
 	savedAt time.Duration `msg:"-"`
@@ -70,18 +67,18 @@ type witnessRecord struct {
 type watermark struct {
 	Incarnation     uint64
 	HasServed       bool
-	Member          memberID
+	Member          group.MemberID
 	RunID, Sequence uint64
-	Committed       position
-	Records         recordPrefix
+	Committed       group.Position
+	Records         recovery.RecordPrefix
 	// EndsAtCommit means that the log had no entry after Committed.
 	EndsAtCommit bool
 }
 
 // image is a replica's applied state, apart from the contents of the record log.
 type image struct {
-	Applied        position
-	Membership     membership
+	Applied        group.Position
+	Membership     group.Membership
 	RecordLength   int64
 	RecordChecksum uint32
 	// Rows is a batch that puts every row.
@@ -94,10 +91,10 @@ type image struct {
 type checkpoint struct {
 	Identity string
 	Shard    topology.ShardID
-	Member   memberID
+	Member   group.MemberID
 	// Newest is the newest committed membership heard of. If it proves that Member was removed, the
 	// checkpoint is a tombstone.
-	Newest membership
+	Newest group.Membership
 	Image  image
 	// Log holds the entries after the image.
 	Log            logRecord
@@ -120,11 +117,11 @@ func encodeForDisk(buffer []byte, value msgp.Marshaler) []byte {
 // diskValue is a WAL record or a checkpoint.
 type diskValue interface {
 	msgp.Unmarshaler
-	getEntries() []entry
+	getEntries() []raftnode.Entry
 }
 
-func (record *logRecord) getEntries() []entry { return record.Entries }
-func (saved *checkpoint) getEntries() []entry { return saved.Log.Entries }
+func (record *logRecord) getEntries() []raftnode.Entry { return record.Entries }
+func (saved *checkpoint) getEntries() []raftnode.Entry { return saved.Log.Entries }
 
 func decodeFromDisk(data []byte, value diskValue) error {
 	if len(data) == 0 || data[0] == 0 || data[0] > diskVersion {
@@ -132,27 +129,10 @@ func decodeFromDisk(data []byte, value diskValue) error {
 	}
 	_, err := value.UnmarshalMsg(data[1:])
 	if err == nil && data[0] == 1 {
-		err = migrateMembershipChanges(value.getEntries())
+		err = raftnode.MigrateSingleStepChanges(value.getEntries())
 	}
 	if err != nil {
 		return fmt.Errorf("decode %T: %w", value, err) // The checksum was valid, so a repair would hit every replica.
-	}
-	return nil
-}
-
-// migrateMembershipChanges converts the raftpb.ConfChange entries of version 1, which otherwise only lacks
-// trailing fields.
-func migrateMembershipChanges(entries []entry) (err error) {
-	for index := range entries {
-		if current := &entries[index]; current.IsMembershipChange {
-			change := &raftpb.ConfChange{}
-			if err = proto.Unmarshal(current.Data, change); err != nil {
-				return err
-			}
-			if current.Data, err = proto.Marshal(change.AsV2()); err != nil {
-				return err
-			}
-		}
 	}
 	return nil
 }

@@ -4,6 +4,9 @@ package shard
 
 import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -98,7 +101,7 @@ func (z *checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Member")
 				return
 			}
-			z.Member = memberID(zb0003)
+			z.Member = group.MemberID(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -150,68 +153,6 @@ func (z *checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *checkpoint) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Identity) + msgp.Uint32Size + msgp.Uint64Size + z.Newest.Msgsize() + z.Image.Msgsize() + z.Log.Msgsize() + msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z hardState) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Term)
-	o = msgp.AppendUint64(o, z.Vote)
-	o = msgp.AppendUint64(o, z.Commit)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *hardState) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Term")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Vote, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Vote")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Commit, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Commit")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z hardState) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -315,15 +256,15 @@ func (z *image) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.Sequence)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.HardState.Term)
-	o = msgp.AppendUint64(o, z.HardState.Vote)
-	o = msgp.AppendUint64(o, z.HardState.Commit)
+	o, err = z.HardState.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "HardState")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		o, err = z.Entries[za0001].MarshalMsg(o)
@@ -357,6 +298,7 @@ func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsUnwitnessed)
 	o = msgp.AppendInt(o, z.WitnessedNodeCount)
 	o = msgp.AppendUint64(o, z.DiskRunID)
+	o = msgp.AppendBool(o, z.HasJoinedCreation)
 	return
 }
 
@@ -385,58 +327,24 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.HardState.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "HardState")
 			return
 		}
-		for zb0002 > 0 {
-			z.HardState.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HardState", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.HardState.Vote, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HardState", "Vote")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.HardState.Commit, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HardState", "Commit")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Entries")
 			return
 		}
-		if cap(z.Entries) >= int(zb0003) {
-			z.Entries = (z.Entries)[:zb0003]
+		if cap(z.Entries) >= int(zb0002) {
+			z.Entries = (z.Entries)[:zb0002]
 		} else {
-			z.Entries = make([]entry, zb0003)
+			z.Entries = make([]raftnode.Entry, zb0002)
 		}
 		for za0001 := range z.Entries {
 			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
@@ -464,7 +372,7 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Newest = nil
 		} else {
 			if z.Newest == nil {
-				z.Newest = new(membership)
+				z.Newest = new(group.Membership)
 			}
 			bts, err = z.Newest.UnmarshalMsg(bts)
 			if err != nil {
@@ -475,16 +383,16 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Witnessed")
 			return
 		}
-		if cap(z.Witnessed) >= int(zb0004) {
-			z.Witnessed = (z.Witnessed)[:zb0004]
+		if cap(z.Witnessed) >= int(zb0003) {
+			z.Witnessed = (z.Witnessed)[:zb0003]
 		} else {
-			z.Witnessed = make([]witnessRecord, zb0004)
+			z.Witnessed = make([]witnessRecord, zb0003)
 		}
 		for za0002 := range z.Witnessed {
 			bts, err = z.Witnessed[za0002].UnmarshalMsg(bts)
@@ -520,6 +428,14 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasJoinedCreation, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasJoinedCreation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -534,7 +450,7 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *logRecord) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.HardState.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
@@ -548,7 +464,7 @@ func (z *logRecord) Msgsize() (s int) {
 	for za0002 := range z.Witnessed {
 		s += z.Witnessed[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.IntSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -608,7 +524,7 @@ func (z *watermark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Member")
 				return
 			}
-			z.Member = memberID(zb0002)
+			z.Member = group.MemberID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -770,7 +686,7 @@ func (z *witnessRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Displaced = nil
 		} else {
 			if z.Displaced == nil {
-				z.Displaced = new(evidence)
+				z.Displaced = new(recovery.Evidence)
 			}
 			bts, err = z.Displaced.UnmarshalMsg(bts)
 			if err != nil {

@@ -3,7 +3,8 @@ package shard
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
 )
 
 //go:generate go tool msgp -file fragment.go -io=false -tests=false -unexported
@@ -24,21 +25,21 @@ type fragment struct {
 }
 
 type fragmentRequest struct {
-	Entry  position
+	Entry  group.Position
 	Offset uint64
 }
 
 // partialEntry is the start of an entry's data at a follower.
 type partialEntry struct {
-	sender   memberID
-	position position
+	sender   group.MemberID
+	position group.Position
 	data     []byte
 }
 
 // limitAppend ends an append before its first oversized entry. If it starts with one, the result is its first fragment.
 func (r *replica) limitAppend(message *raftMessage) {
 	maxSize := maxWholeEntryChunks * r.manager.config.Tuning.ChunkBytes
-	switch index := slices.IndexFunc(message.Entries, func(e entry) bool { return len(e.Data) > maxSize }); {
+	switch index := slices.IndexFunc(message.Entries, func(e raftnode.Entry) bool { return len(e.Data) > maxSize }); {
 	case index > 0:
 		message.Entries = message.Entries[:index]
 	case index == 0:
@@ -55,14 +56,14 @@ func (r *replica) replaceEntriesWithFragment(message *raftMessage, offset uint64
 }
 
 // serveFragment bypasses the Raft library, which is safe because a leader may send any part of its log at any time.
-func (r *replica) serveFragment(to memberID, request *fragmentRequest) {
+func (r *replica) serveFragment(to group.MemberID, request *fragmentRequest) {
 	index := request.Entry.Index
-	if index <= r.log.compacted.Index || index > r.log.getLast().Index || r.log.getTerm(index) != request.Entry.Term {
+	if index <= r.raft.GetCompacted().Index || index > r.raft.GetLast().Index || r.raft.GetTermAt(index) != request.Entry.Term {
 		return
 	}
 	message := &raftMessage{
-		Type: raftpb.MsgApp, Term: r.hardState.Term, Index: index - 1, LogTerm: r.log.getTerm(index - 1), Commit: r.hardState.Commit,
-		Entries: encodeEntries(r.log.getEntriesAfter(index - 1)[:1]),
+		Type: raftnode.Append, Term: r.raft.GetTerm(), Index: index - 1, LogTerm: r.raft.GetTermAt(index - 1), Commit: r.raft.GetCommit(),
+		Entries: []raftnode.Entry{r.raft.GetEntry(index)},
 	}
 	r.replaceEntriesWithFragment(message, request.Offset)
 	r.sendEnvelope(&envelope{To: to, Raft: message})
@@ -70,21 +71,21 @@ func (r *replica) serveFragment(to memberID, request *fragmentRequest) {
 
 // assembleAppend reports whether message is ready for Raft. It rewrites one with a fragment as an ordinary append, or
 // keeps the fragment and asks for the next.
-func (r *replica) assembleAppend(from memberID, message *raftMessage) bool {
-	if r.partial.position.Index <= r.hardState.Commit {
+func (r *replica) assembleAppend(from group.MemberID, message *raftMessage) bool {
+	if r.partial.position.Index <= r.raft.GetCommit() {
 		r.partial = partialEntry{}
 	}
 	if message.Fragment == nil {
 		return true
 	}
-	if message.Type != raftpb.MsgApp || len(message.Entries) != 1 {
+	if message.Type != raftnode.Append || len(message.Entries) != 1 {
 		return false
 	}
 	switch at := message.Entries[0].Position; {
-	case r.hasPosition(at): // The acknowledgement needs no data.
+	case r.raft.HasPosition(at): // The acknowledgement needs no data.
 		message.Index, message.LogTerm, message.Entries = at.Index, at.Term, nil
 		return true
-	case message.Term < r.hardState.Term || !r.hasPosition(position{Term: message.LogTerm, Index: message.Index}): // Nor does the rejection.
+	case message.Term < r.raft.GetTerm() || !r.raft.HasPosition(group.Position{Term: message.LogTerm, Index: message.Index}): // Nor does the rejection.
 		message.Entries = nil
 		return true
 	}
@@ -92,7 +93,7 @@ func (r *replica) assembleAppend(from memberID, message *raftMessage) bool {
 }
 
 // addFragment reports whether received was the last fragment of assembled, whose data it then sets.
-func (r *replica) addFragment(from memberID, assembled *entry, received *fragment) bool {
+func (r *replica) addFragment(from group.MemberID, assembled *raftnode.Entry, received *fragment) bool {
 	if r.partial.sender != from || r.partial.position != assembled.Position {
 		r.partial = partialEntry{sender: from, position: assembled.Position}
 	}
@@ -106,5 +107,5 @@ func (r *replica) addFragment(from memberID, assembled *entry, received *fragmen
 		return false
 	}
 	assembled.Data, r.partial = r.partial.data, partialEntry{}
-	return assembled.validateData() == nil
+	return assembled.Validate(validateBatch) == nil
 }

@@ -7,18 +7,19 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func TestLargestMessageFitsInPacket(t *testing.T) {
 	maxEntryBytes := maxWholeEntryChunks * Tuning{}.applyDefaults().ChunkBytes
-	if size := maxOutboxBytes + maxAppendBytes + maxEntryBytes; size > protocol.MaxReplicationBytes {
+	if size := maxOutboxBytes + raftnode.MaxAppendBytes + maxEntryBytes; size > protocol.MaxReplicationBytes {
 		t.Errorf("a message can reach size=%d, but peers decode at most %d", size, protocol.MaxReplicationBytes)
 	}
 }
 
 func TestOversizedEntriesCommitInBoundedMessages(t *testing.T) {
-	maxEnvelopeBytes := maxAppendBytes + maxWholeEntryChunks*testTuning.ChunkBytes
+	maxEnvelopeBytes := raftnode.MaxAppendBytes + maxWholeEntryChunks*testTuning.ChunkBytes
 	for seed := range longtest.SampleSeeds(6) {
 		s := newTestSite(t, seed, newTestCluster(3, 0, 3))
 		s.startAll()
@@ -53,7 +54,7 @@ func TestOversizedEntryCausesNoResendLoopWhileTheLeadersDiskIsSlow(t *testing.T)
 	}
 	leader := s.nodes[0]
 	leader.maxDiskDelay = time.Hour
-	for _, size := range []int{1, maxAppendBytes * 3 / 4, maxAppendBytes / 2} {
+	for _, size := range []int{1, raftnode.MaxAppendBytes * 3 / 4, raftnode.MaxAppendBytes / 2} {
 		leader.runOnLoop(leader.manager, func() {
 			leadership := leader.manager.findReplica(0).leadership
 			leadership.DeleteRow(strings.Repeat("x", size))

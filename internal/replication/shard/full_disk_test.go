@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
@@ -102,7 +103,7 @@ func TestFullDiskDuringARepairLosesNothing(t *testing.T) {
 				node.fs = damaged.Clone()
 				hasFilled = node.startOnFillingDisk(openCount)
 				node.restartWith(node.fs)
-				if mark := node.manager.findReplica(0).getMark(); mark&markDamaged == 0 {
+				if mark := node.manager.findReplica(0).recovery.GetMark(); mark&recovery.MarkDamaged == 0 {
 					t.Fatalf("openCount=%d: mark=%b, expected markDamaged", openCount, mark)
 				}
 				for _, name := range keptNames {

@@ -30,7 +30,7 @@ func startDownloadingSite(t testing.TB, seed uint64, record func(*envelope)) *te
 
 // disableChecks leaves panics as the only failure: a well-formed but false message can violate the model.
 func (s *testSite) disableChecks() {
-	s.isDropped, s.model.t = nil, silentTB{s.t}
+	s.isDropped, s.model.t = nil, nonFailingTB{s.t}
 	for _, shard := range s.model.shards {
 		shard.t = s.model.t
 	}
@@ -87,15 +87,15 @@ func describeKind(sent *envelope) string {
 		return "chunk request"
 	case sent.Witness != nil:
 		return fmt.Sprint("witness, isResponse=", sent.Witness.IsResponse)
-	case sent.PollAnswer != nil:
-		return "poll answer"
+	case sent.PollResponse != nil:
+		return "poll response"
 	}
 	return "poll request"
 }
 
-type silentTB struct{ testing.TB }
+type nonFailingTB struct{ testing.TB }
 
-func (silentTB) Fatalf(string, ...any) {}
+func (nonFailingTB) Fatalf(string, ...any) {}
 
 func FuzzRestoreState(f *testing.F) {
 	f.Add(appendOperation(appendOperation(nil, operationPutRow, "key", []byte("value")), operationPutRecord, "id", nil))

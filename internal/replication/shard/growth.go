@@ -5,14 +5,15 @@ import (
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
 )
 
 // createAddedReplicas starts this node's empty initial members of addedShards. Like those of a new cluster, they wait
 // for Bootstrap.
 func (m *ReplicaManager) createAddedReplicas(addedShards []topology.ShardID) {
 	for _, shard := range addedShards {
-		if m.isFounder(shard) {
-			m.createEmptyReplica(shard, makeMemberID(0, m.config.Node))
+		if m.isInitial(shard) {
+			m.createEmptyReplica(shard, group.MakeMemberID(0, m.config.Node))
 		}
 	}
 }
@@ -20,7 +21,7 @@ func (m *ReplicaManager) createAddedReplicas(addedShards []topology.ShardID) {
 // isCreatedWithDirectory reports whether this node's first start creates a replica of shard. A shard can be added to a
 // site while one of its initial voters is down.
 func (m *ReplicaManager) isCreatedWithDirectory(shard topology.ShardID) bool {
-	return m.isFounder(shard) && m.config.Cluster.GetRecoveryNumber(shard) == 0 &&
+	return m.isInitial(shard) && m.config.Cluster.GetRecoveryNumber(shard) == 0 &&
 		shard.GetIndex() < m.config.Cluster.Sites[shard.GetSiteIndex()].GetInitialShardCount()
 }
 

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 func appendTestShards(cluster *topology.Cluster, count int) (grown *topology.Cluster, shards []topology.ShardID) {
@@ -60,7 +61,7 @@ func TestWatermarksHaltARestoredAddedShard(t *testing.T) {
 	for _, node := range s.nodes[3:] {
 		node.start()
 	}
-	if s.runFor(time.Second); !s.nodes[3].manager.findReplica(added).isHalted() {
+	if s.runFor(time.Second); !s.nodes[3].manager.findReplica(added).recovery.IsHalted() {
 		t.Errorf("shard=%d is not halted on old disks\n%s", added, s.describe())
 	}
 }
@@ -87,7 +88,7 @@ func TestAddedLeaderRanksFirstBehindASpare(t *testing.T) {
 	for _, shard := range s.addShards(3) {
 		r := s.findLeader(shard).manager.findReplica(shard)
 		if first := slices.MinFunc(r.state.membership.Voters, r.comparePreferences); first != r.id {
-			t.Errorf("shard=%d ranks node=%d first, expected node=%d", shard, first.getNode(), r.id.getNode())
+			t.Errorf("shard=%d ranks node=%d first, expected node=%d", shard, first.GetNode(), r.id.GetNode())
 		}
 	}
 }
@@ -108,8 +109,8 @@ func TestPollAsksEveryReplacementNode(t *testing.T) {
 		cluster, _ := appendTestShards(initial, rapid.IntRange(0, 5).Draw(t, "addedCount"))
 		for _, shard := range cluster.ListShards() {
 			self, replacements := cluster.GetPreferredLeader(shard), ListReplacementNodes(cluster, shard)
-			witnesses := selectWitnesses(cluster, shard, self)
-			polled := slices.Concat(witnesses.local, witnesses.substitutes, []topology.NodeID{self})
+			witnesses := recovery.SelectWitnesses(cluster, shard, self)
+			polled := slices.Concat(witnesses.Local, witnesses.Substitutes, []topology.NodeID{self})
 			if missing := subtractNodes(replacements, polled); len(missing) > 0 {
 				t.Fatalf("shard=%d does not poll nodes=%v of replacements=%v", shard, missing, replacements)
 			}
@@ -124,7 +125,7 @@ func TestAddedSiteWitnessesOnlyLaterShards(t *testing.T) {
 	later := cluster.AppendShards(0, 1)[0]
 	m := &ReplicaManager{config: Config{Cluster: cluster, Node: topology.MakeNodeID(1, 0)}}
 	for shard, expectedCount := range map[topology.ShardID]int{0: 0, later: 3} {
-		if remote := selectWitnesses(cluster, shard, 0).remote; len(remote) != expectedCount || m.isDeselected(shard) != (expectedCount == 0) {
+		if remote := recovery.SelectWitnesses(cluster, shard, 0).Remote; len(remote) != expectedCount || m.isDeselected(shard) != (expectedCount == 0) {
 			t.Errorf("shard=%d has remote=%v and isDeselected=%t, expected count=%d", shard, remote, m.isDeselected(shard), expectedCount)
 		}
 	}

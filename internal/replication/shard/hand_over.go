@@ -3,6 +3,9 @@ package shard
 import (
 	"cmp"
 	"slices"
+
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 const (
@@ -17,13 +20,13 @@ const (
 func (s *supervisor) checkHandOver() {
 	r := s.replica
 	if s.handOverTarget != 0 && r.manager.clock >= s.handOverDeadline {
-		if target := r.manager.getName(s.handOverTarget.getNode()); r.manager.isShuttingDown {
+		if target := r.manager.getName(s.handOverTarget.GetNode()); r.manager.isShuttingDown {
 			r.logger.Info("successor did not take leadership; it may be stopping too", "to", target)
 		} else {
 			r.logger.Warn("leadership hand-over timed out", "to", target)
 		}
 		s.handOverTarget = 0
-		r.raft.TransferLeader(uint64(r.id)) // Aborts the transfer.
+		r.raft.AbortTransfer()
 	}
 	successor, fasterSuccessor := s.selectSuccessor(), s.selectFasterSuccessor()
 	switch {
@@ -31,43 +34,42 @@ func (s *supervisor) checkHandOver() {
 	case fasterSuccessor != 0:
 		s.yieldLeadership(fasterSuccessor)
 	case r.leadership == nil || s.isBlockingProposals():
-	case r.manager.isShuttingDown || r.manager.isDrained(r.id.getNode()) || s.shouldReturnLeadership(successor):
+	case r.manager.isShuttingDown || r.manager.isDrained(r.id.GetNode()) || s.shouldReturnLeadership(successor):
 		s.handOver(successor)
 	}
 }
 
 // shouldReturnLeadership is false while commits are slow: the hand-over would stop the shard for seconds, and could fail and repeat.
-func (s *supervisor) shouldReturnLeadership(successor memberID) bool {
+func (s *supervisor) shouldReturnLeadership(successor group.MemberID) bool {
 	r := s.replica
-	return successor.getNode() == r.getPreferredLeader() && s.getFollower(successor).currentTicks >= stableTicks &&
+	return successor.GetNode() == r.getPreferredLeader() && s.getFollower(successor).currentTicks >= stableTicks &&
 		s.isFitToLead(s.getFollower(successor)) && s.commits.getCurrentSummary().Median < handOverTimeout
 }
 
 // listSuccessors returns the voters that could lead at once, the most preferred first.
-func (s *supervisor) listSuccessors() []memberID {
+func (s *supervisor) listSuccessors() []group.MemberID {
 	r := s.replica
-	successors := slices.DeleteFunc(slices.Clone(r.state.membership.Voters), func(id memberID) bool {
+	successors := slices.DeleteFunc(slices.Clone(r.state.membership.Voters), func(id group.MemberID) bool {
 		// A new leader has not yet heard which followers decline.
-		return id == r.id || s.getFollower(id).currentTicks == 0 || s.getFollower(id).isDeclining || r.manager.isDrained(id.getNode())
+		return id == r.id || s.getFollower(id).currentTicks == 0 || s.getFollower(id).isDeclining || r.manager.isDrained(id.GetNode())
 	})
 	slices.SortFunc(successors, r.comparePreferences)
 	return successors
 }
 
 // selectSuccessor returns the first of listSuccessors, or 0.
-func (s *supervisor) selectSuccessor() memberID { return cmp.Or(s.listSuccessors()...) }
+func (s *supervisor) selectSuccessor() group.MemberID { return cmp.Or(s.listSuccessors()...) }
 
 // handOver stops proposals. The library tells successor to campaign once it has the whole log, and the
 // acknowledgement that shows this also commits the last batch.
-func (s *supervisor) handOver(successor memberID) (hasStarted bool) {
+func (s *supervisor) handOver(successor group.MemberID) (hasStarted bool) {
 	r := s.replica
 	if successor == 0 || (r.manager.clock < s.nextHandOver && !r.manager.isShuttingDown) {
 		return false
 	}
 	s.handOverTarget = successor
 	s.resetHandOverTimer()
-	r.raft.TransferLeader(uint64(successor))
-	r.drainReady()
+	r.raft.TransferLeadership(successor)
 	return true
 }
 
@@ -75,7 +77,7 @@ func (s *supervisor) resetHandOverTimer() {
 	r := s.replica
 	s.handOverDeadline = r.manager.clock + handOverTimeout + 2*min(s.commits.summary.UpperQuartile, handOverTimeout)
 	// A return to the preferred node starts only while commits are fast, so a slow flush is then out of date.
-	if s.handOverTarget.getNode() != r.getPreferredLeader() || r.manager.isDrained(r.id.getNode()) {
+	if s.handOverTarget.GetNode() != r.getPreferredLeader() || r.manager.isDrained(r.id.GetNode()) {
 		s.handOverDeadline += r.getElectionTimeout(r.manager.log.flushDuration) - electionTimeout
 	}
 	s.nextHandOver = s.handOverDeadline + stableTicks*tickInterval
@@ -87,9 +89,9 @@ func (r *replica) needsHandOver() bool {
 	if r.supervisor != nil {
 		return r.supervisor.handOverTarget != 0 || r.supervisor.selectSuccessor() != 0
 	}
-	return r.phase == phaseActive && r.election.lastLeader == r.id
+	return r.recovery.Phase == recovery.PhaseActive && r.election.lastLeader == r.id
 }
 
 func (r *replica) isDecliningLeadership() bool {
-	return !r.canCampaign() || r.manager.isDrained(r.id.getNode()) || r.state.records.IsBacklogged()
+	return !r.canCampaign() || r.manager.isDrained(r.id.GetNode()) || r.state.records.IsBacklogged()
 }

@@ -41,7 +41,7 @@ func (s *state) applyChunk(chunk []byte) (err error) {
 // BeginNextTerm ends the Leadership, and campaigns for another. It must not be called from a callback of the ReplicaManager.
 func (l *Leadership) BeginNextTerm() {
 	if !l.hasEnded {
-		l.replica.adoptTerm(hardState{Term: l.term + 1})
+		l.replica.raft.AdoptTerm(l.term+1, 0)
 		l.replica.election.deadline = l.replica.manager.clock
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
 )
 
 // leaderPreferences spreads the shards whose preferred leaders are drained over the site's other nodes. It depends only
@@ -33,9 +34,9 @@ func newLeaderPreferences(cluster *topology.Cluster, self topology.NodeID) leade
 
 // getPreference orders members for leadership, lowest first: around the site's ring from the preferred
 // node, with drained nodes last.
-func (r *replica) getPreference(member memberID) int {
+func (r *replica) getPreference(member group.MemberID) int {
 	const ringSize = 1 << 16
-	m, node := r.manager, member.getNode()
+	m, node := r.manager, member.GetNode()
 	shardRank, isPreferredDrained := m.preferences.shardRanks[r.shard]
 	if nodeCount := len(m.preferences.nodeRanks); isPreferredDrained {
 		if nodeRank, isUndrained := m.preferences.nodeRanks[node]; isUndrained {
@@ -54,9 +55,9 @@ func (r *replica) getPreferredLeader() topology.NodeID {
 	if preferred := r.manager.config.Cluster.GetPreferredLeader(r.shard); !r.manager.isDrained(preferred) {
 		return preferred
 	}
-	return slices.MinFunc(r.state.membership.Voters, r.comparePreferences).getNode()
+	return slices.MinFunc(r.state.membership.Voters, r.comparePreferences).GetNode()
 }
 
-func (r *replica) comparePreferences(left, right memberID) int {
+func (r *replica) comparePreferences(left, right group.MemberID) int {
 	return r.getPreference(left) - r.getPreference(right)
 }

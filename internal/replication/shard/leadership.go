@@ -44,9 +44,9 @@ type Leadership struct {
 }
 
 func (r *replica) beginLeadership() {
-	r.leadership = &Leadership{replica: r, records: r.state.records, term: r.hardState.Term, open: newBatch()}
+	r.leadership = &Leadership{replica: r, records: r.state.records, term: r.raft.GetTerm(), open: newBatch()}
 	r.manager.refreshLeaderships()
-	r.logger.Info("leadership began", "term", r.hardState.Term)
+	r.logger.Info("leadership began", "term", r.raft.GetTerm())
 }
 
 func (r *replica) endLeadership() {
@@ -146,7 +146,6 @@ func (l *Leadership) Propose() {
 		r.manager.setError(r.manager.wrapShardError(r.shard, fmt.Errorf("propose a batch in term=%d: %w", l.term, err)))
 		return
 	}
-	r.drainReady()
 	l.inflight = append(l.inflight, l.open)
 	if spareCount := len(l.spareBatches); spareCount > 0 {
 		l.open, l.spareBatches = l.spareBatches[spareCount-1], l.spareBatches[:spareCount-1]

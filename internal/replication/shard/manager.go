@@ -17,6 +17,8 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 const (
@@ -30,22 +32,22 @@ const (
 
 // ReplicaManager runs every replica of one node.
 type ReplicaManager struct {
-	config      Config
-	identity    string
-	log         sharedLog
-	outbox      outbox
-	witness     witness
-	marks       diskMarks
-	canary      canary
-	discovery   discovery
-	preferences leaderPreferences
-	quarantine  quarantine
-	compactor   compactor
-	retiredLogs []*retiredLog
-	replicas    []*replica // Ordered by shard. Includes the tombstones of removed replicas.
-	leaderships []*Leadership
-	counters    Counters
-	err         error // The first fatal error.
+	config        Config
+	identity      string
+	log           sharedLog
+	outbox        outbox
+	witness       witness
+	marks         diskMarks
+	restoreMarker restoreMarker
+	discovery     discovery
+	preferences   leaderPreferences
+	quarantine    quarantine
+	compactor     compactor
+	retiredLogs   []*retiredLog
+	replicas      []*replica // Ordered by shard. Includes the tombstones of removed replicas.
+	leaderships   []*Leadership
+	counters      Counters
+	err           error // The first fatal error.
 
 	now time.Duration
 	// clock drives the failure detectors. It omits the time for which this process was stalled, during
@@ -60,7 +62,7 @@ type ReplicaManager struct {
 	watermarkFiles map[WatermarkFile][]byte
 	// creationStates holds the responses to Bootstrap.
 	creationStates map[topology.ShardID]creationState
-	// pongTimes holds the clock value at which each node last answered a ping.
+	// pongTimes holds the clock value at which each node last responded a ping.
 	pongTimes        map[topology.NodeID]time.Duration
 	isShuttingDown   bool
 	shutdownDeadline time.Duration
@@ -95,14 +97,14 @@ func NewReplicaManager(config Config) (*ReplicaManager, error) {
 	for _, r := range m.replicas {
 		r.beginRecovery()
 	}
-	if err := errors.Join(m.saveMarks(), m.beginCanary()); err != nil {
+	if err := errors.Join(m.saveMarks(), m.beginRestoreMarker()); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
 	m.checkWitnessWatermarks(config.Cluster.ListShards())
 	m.planSuccessions() // The next write of a record saves the result.
 	m.beginDiscovery()
 	m.findAwaitedShards()
-	if len(m.replicas) > 0 && !slices.ContainsFunc(m.replicas, (*replica).knowsOfCommit) {
+	if len(m.replicas) > 0 && !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.recovery.KnowsOfCommit() }) {
 		config.Logger.Info("the data directory is empty, so this node waits to join its shards; a new shard needs `escrowd cluster bootstrap`")
 	}
 	return m, nil
@@ -136,7 +138,7 @@ func (m *ReplicaManager) routeEnvelope(from topology.NodeID, received *envelope)
 		m.sendEnvelope(from, &envelope{IsPong: true})
 	case received.IsPong:
 		m.pongTimes[from] = m.clock
-	case received.From.getNode() == from && m.canHostMember(received.Shard, received.To):
+	case received.From.GetNode() == from && m.canHostMember(received.Shard, received.To):
 		m.deliverEnvelope(received)
 	}
 }
@@ -147,26 +149,26 @@ func (m *ReplicaManager) deliverEnvelope(received *envelope) {
 	switch r := m.findReplica(received.Shard); {
 	case r == nil:
 		m.createEmptyReplica(received.Shard, received.To)
-	case received.To > r.id && (r.phase == phaseRemoved || failpoint.IsEnabled("higher_member_id_empties_replica")):
+	case received.To > r.id && (r.recovery.Phase == recovery.PhaseRemoved || failpoint.IsEnabled("higher_member_id_empties_replica")):
 		r.replaceWithEmpty(received.To)
 	default:
 		r.receiveEnvelope(received)
 	}
 }
 
-func (m *ReplicaManager) createEmptyReplica(shard topology.ShardID, member memberID) {
+func (m *ReplicaManager) createEmptyReplica(shard topology.ShardID, member group.MemberID) {
 	r := newReplica(m, m.newCheckpoint(shard, member))
 	m.insertReplica(r)
 	r.replaceWithEmpty(member)
 }
 
-func (m *ReplicaManager) canHostMember(shard topology.ShardID, member memberID) bool {
+func (m *ReplicaManager) canHostMember(shard topology.ShardID, member group.MemberID) bool {
 	cluster := m.config.Cluster
-	if member.getNode() != m.config.Node || !cluster.HasShard(shard) || shard.GetSiteIndex() != m.config.Node.GetSiteIndex() {
+	if member.GetNode() != m.config.Node || !cluster.HasShard(shard) || shard.GetSiteIndex() != m.config.Node.GetSiteIndex() {
 		return false
 	}
-	if member.getGeneration() == 0 {
-		return m.findReplica(shard) != nil // Founding members are created at start.
+	if member.GetGeneration() == 0 {
+		return m.findReplica(shard) != nil // Initial members are created at start.
 	}
 	return m.isReplicated()
 }
@@ -189,7 +191,7 @@ func (m *ReplicaManager) Advance(now time.Duration) error {
 		m.sendSuccessions()
 		m.advanceDiscovery()
 		m.updateAwaitedShards()
-		m.advanceCanary()
+		m.advanceRestoreMarker()
 	}
 	m.releaseWitnessResponses()
 	for _, r := range m.replicas {
@@ -271,7 +273,7 @@ func (m *ReplicaManager) SetCluster(cluster *topology.Cluster) {
 	m.checkWitnessWatermarks(addedShards) // The node may have started on an old configuration.
 	m.saveWitnessRecords(m.planSuccessions())
 	for _, r := range m.replicas {
-		r.witnesses = selectWitnesses(cluster, r.shard, m.config.Node)
+		r.recovery.Witnesses = recovery.SelectWitnesses(cluster, r.shard, m.config.Node)
 	}
 }
 
@@ -325,11 +327,6 @@ func (m *ReplicaManager) sendEnvelope(to topology.NodeID, message *envelope) {
 }
 
 func (m *ReplicaManager) isReplicated() bool { return m.config.Cluster.ReplicaCount > 1 }
-
-func (m *ReplicaManager) isDrained(id topology.NodeID) bool {
-	node := m.config.Cluster.GetNode(id)
-	return node != nil && node.Drained
-}
 
 func (m *ReplicaManager) findReplica(shard topology.ShardID) *replica {
 	if index, found := m.searchReplicas(shard); found {

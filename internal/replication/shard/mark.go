@@ -8,52 +8,13 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
-// marksName is the file that holds one diskMark for each shard of the site. It exists only while a replica has one.
+// marksName is the file that holds one recovery.Mark for each shard of the site. It exists only while a replica has one.
 const marksName = "marks"
-
-// diskMark is the set of reasons why a replica's disk may lack synced writes. Like an empty disk, a marked one confirms
-// no other. The mark lasts until the replica has caught up, so neither a restart nor another voter's return ends it.
-// Two unmarked disks share one with every commit's quorum, so the latest directories can return in any order.
-type diskMark uint8
-
-const (
-	// markDamaged: the node has dropped damaged data, or a file is missing.
-	markDamaged diskMark = 1 << iota
-	// markOld: the disk is behind its watermark, or the shard has halted on it.
-	markOld
-	// markSuspected: another shard has halted on this data directory, or the disk is known to lack only an election.
-	// An idle shard's latest disks do, after it has had a leader on restored ones. Or the member has recovered on another disk.
-	markSuspected
-	// markCopied: the files are copies, so the originals may have had later writes.
-	markCopied
-	// markRefilling: the voter began to catch up from an empty log.
-	markRefilling
-)
-
-// isKnownLoss reports whether the mark contradicts a vouch, which states that no disk was restored or damaged.
-func (mark diskMark) isKnownLoss() bool { return mark&(markDamaged|markOld) != 0 }
-
-// isProofVoid reports whether the mark outranks a matching watermark, which is stale on a machine that the node had left.
-func (mark diskMark) isProofVoid() bool { return mark&(markOld|markSuspected) != 0 }
-
-// describeDisk completes "the disk ...".
-func (mark diskMark) describeDisk() string {
-	switch {
-	case mark&markDamaged != 0:
-		return "is damaged"
-	case mark&markOld != 0:
-		return "is old"
-	case mark&markSuspected != 0:
-		return "may be old"
-	case mark&markCopied != 0:
-		return "is a copy"
-	}
-	return "was empty"
-}
 
 // diskMarks is the state of the file marksName, which has one writer at a time. Its slices are indexed by shard.
 type diskMarks struct {
@@ -89,7 +50,7 @@ func (m *ReplicaManager) readMarks() error {
 // it before the step that erases the damage.
 func (m *ReplicaManager) markDamaged(shards ...topology.ShardID) error {
 	for _, shard := range shards {
-		m.addMark(shard, markDamaged)
+		m.addMark(shard, recovery.MarkDamaged)
 	}
 	return m.saveMarks()
 }
@@ -101,7 +62,7 @@ func (m *ReplicaManager) listReplicaShards() (shards []topology.ShardID) {
 	return shards
 }
 
-func (m *ReplicaManager) addMark(shard topology.ShardID, mark diskMark) {
+func (m *ReplicaManager) addMark(shard topology.ShardID, mark recovery.Mark) {
 	if !failpoint.IsEnabled("disk_not_marked") {
 		m.marks.current[shard.GetIndex()] |= byte(mark)
 	}
@@ -132,8 +93,8 @@ func (m *ReplicaManager) advanceMarks() {
 		if r.watermark.Member != 0 {
 			r.clearMark()
 			r.recordRecoveredRun()
-		} else if r.phase == phaseRemoved {
-			m.marks.current[r.shard.GetIndex()] &= byte(markDamaged) // A lost checkpoint may have been that of a later member.
+		} else if r.recovery.Phase == recovery.PhaseRemoved {
+			m.marks.current[r.shard.GetIndex()] &= byte(recovery.MarkDamaged) // A lost checkpoint may have been that of a later member.
 		}
 	}
 	// The records that a halt has outdated are synced first, so that no disk has only the halt's mark.
@@ -151,29 +112,19 @@ func (m *ReplicaManager) advanceMarks() {
 	})
 }
 
-// getMark returns 0 for a proven replica, also while its file still has a mark.
-func (r *replica) getMark() diskMark {
-	if r.isProven {
-		return 0
-	}
-	return diskMark(r.manager.marks.current[r.shard.GetIndex()])
-}
-
-func (r *replica) isMarkedOld() bool { return r.getMark()&markOld != 0 }
-
 func (r *replica) clearMark() { r.manager.marks.current[r.shard.GetIndex()] = 0 }
 
 func (r *replica) hasSavedMark() bool { return r.manager.marks.saved[r.shard.GetIndex()] != 0 }
 
 // selectMark returns the mark of a disk that is behind the one which had committed point.
-func (r *replica) selectMark(point commitPoint) diskMark {
-	switch last := r.log.getLast(); {
+func (r *replica) selectMark(point recovery.CommitPoint) recovery.Mark {
+	switch last := r.raft.GetLast(); {
 	case last.Index == 0:
-		return markRefilling // An empty directory is the operator's way to give a disk up, so a vouch stays possible.
-	case r.recovery.conflict == nil && point.Term > last.Term && point.records.isKnown() && point.records.Length <= r.getLoggedRecordLength():
-		return markSuspected
+		return recovery.MarkRefilling // An empty directory is the operator's way to give a disk up, so a vouch stays possible.
+	case r.recovery.Conflict == nil && point.Term > last.Term && point.Records.IsKnown() && point.Records.Length <= r.getLoggedRecordLength():
+		return recovery.MarkSuspected
 	}
-	return markOld
+	return recovery.MarkOld
 }
 
 // markHaltedDirectory marks the witness records, this replica, and those that its halt holds back. A conflict does not
@@ -182,25 +133,25 @@ func (r *replica) markHaltedDirectory() {
 	if !failpoint.IsEnabled("halted_witness_confirms") {
 		r.manager.markRecordsOutdated()
 	}
-	r.distrustDisk(r.selectMark(r.getEvidence().getPoint()))
+	r.distrustDisk(r.selectMark(r.getEvidence().GetPoint()))
 	for _, other := range r.manager.replicas {
-		if r.recovery.conflict == nil && other.findHaltedNeighbor() != nil {
-			other.distrustDisk(markSuspected)
+		if r.recovery.Conflict == nil && other.recovery.FindHaltedNeighbor() != nil {
+			other.distrustDisk(recovery.MarkSuspected)
 		}
 	}
 }
 
 // distrustDisk marks a running replica, which gives up its proof and the result of its poll.
-func (r *replica) distrustDisk(mark diskMark) {
-	previous := r.getMark()
+func (r *replica) distrustDisk(mark recovery.Mark) {
+	previous := r.recovery.GetMark()
 	r.manager.addMark(r.shard, mark)
 	if failpoint.IsEnabled("disk_not_marked") || previous&mark != 0 {
 		return
 	}
-	r.isProven, r.watermark, r.deferred = false, watermark{}, nil
-	if r.phase != phasePolling {
-		r.stopRaft()
-		r.phase = phasePolling
+	r.recovery.IsProven, r.watermark, r.deferred = false, watermark{}, nil
+	if r.recovery.Phase != recovery.PhasePolling {
+		r.raft.Stop()
+		r.recovery.Phase = recovery.PhasePolling
 		r.beginPollRound()
 	}
 }

@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
@@ -144,12 +145,12 @@ func TestPartlyRefilledDiskConfirmsNoOther(t *testing.T) {
 	node.fs = disk.NewMemoryFS()
 	s.isDropped = func(_, to topology.NodeID, sent *envelope) bool { return to != 0 && sent.Raft != nil }
 	s.startAll()
-	s.waitUntil(2*time.Second, "node 1 has ended its poll", func() bool { return node.manager.findReplica(0).phase == phaseCatchingUp })
-	r, first := node.manager.findReplica(0), s.nodes[0].manager.findReplica(0).log.getEntriesAfter(0)[:1]
-	node.deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: r.id, Raft: &raftMessage{Type: raftpb.MsgApp, Term: r.hardState.Term + 1, Entries: encodeEntries(first)}})
+	s.waitUntil(2*time.Second, "node 1 has ended its poll", func() bool { return node.manager.findReplica(0).recovery.Phase == recovery.PhaseCatchingUp })
+	r, first := node.manager.findReplica(0), s.nodes[0].manager.findReplica(0).raft.GetEntry(1)
+	node.deliverEnvelope(&envelope{From: group.MakeMemberID(0, 0), To: r.id, Raft: &raftMessage{Type: raftnode.Append, Term: r.raft.GetTerm() + 1, Entries: []raftnode.Entry{first}}})
 	s.runFor(tickInterval)
-	if r.log.getLast().Index != 1 {
-		t.Fatalf("last=%v, expected index 1", r.log.getLast())
+	if r.raft.GetLast().Index != 1 {
+		t.Fatalf("last=%v, expected index 1", r.raft.GetLast())
 	}
 	for _, stopped := range s.nodes {
 		stopped.crash()
@@ -159,28 +160,28 @@ func TestPartlyRefilledDiskConfirmsNoOther(t *testing.T) {
 	s.requireNoLeader(3 * time.Second)
 }
 
-func TestCommitAfterTheAnswersHaltsNoShard(t *testing.T) {
+func TestCommitAfterTheResponsesHaltsNoShard(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	node := s.nodes[2]
 	s.isDropped = func(_, to topology.NodeID, _ *envelope) bool { return to == node.id }
 	node.restartWith(node.fs)
 	r := node.manager.findReplica(0)
-	var answers []*envelope
+	var responses []*envelope
 	for _, voter := range s.nodes[:2] {
 		other := voter.manager.findReplica(0)
-		answers = append(answers, &envelope{From: other.id, To: r.id, RunID: other.recovery.runID, Runs: other.runs, PollAnswer: &pollAnswer{
-			Nonce: r.recovery.nonce, Term: other.hardState.Term, Last: other.log.getLast(), IsVoter: true, IsProven: true, IsActive: true, Evidence: other.getEvidence(),
+		responses = append(responses, &envelope{From: other.id, To: r.id, RunID: other.recovery.RunID, Runs: other.recovery.Runs, PollResponse: &recovery.PollResponse{
+			Nonce: r.recovery.Nonce, Term: other.raft.GetTerm(), Last: other.raft.GetLast(), IsVoter: true, IsProven: true, IsActive: true, Evidence: other.getEvidence(),
 		}})
 	}
 	s.waitForCommit(time.Second, 0)
 	node.runOnLoop(node.manager, func() {
-		r.receiveWitnessResponse(0, &witnessMessage{IsResponse: true, Nonce: r.recovery.witnessNonce, Evidence: s.nodes[0].manager.findReplica(0).getEvidence()})
+		r.receiveWitnessResponse(0, &witnessMessage{IsResponse: true, Nonce: r.recovery.WitnessNonce, Evidence: s.nodes[0].manager.findReplica(0).getEvidence()})
 	})
-	for _, answer := range answers {
-		node.deliverEnvelope(answer)
+	for _, response := range responses {
+		node.deliverEnvelope(response)
 	}
-	if status := node.manager.GetStatus()[0]; status.IsHalted || r.getMark() != 0 {
-		t.Fatalf("status=%+v and mark=%d, expected no halt and no mark", status, r.getMark())
+	if status := node.manager.GetStatus()[0]; status.IsHalted || r.recovery.GetMark() != 0 {
+		t.Fatalf("status=%+v and mark=%d, expected no halt and no mark", status, r.recovery.GetMark())
 	}
 	s.isDropped = nil
 	s.requireSteadyState(3 * time.Second)
@@ -220,7 +221,7 @@ func TestMarkedDiskBesideTwoUnmarkedOnesAcceptsAVouch(t *testing.T) {
 		node.crash()
 	}
 	s.isDropped = nil
-	s.nodes[0].requireNoError(storage.WriteAtomicFile(s.nodes[0].fs, marksName, []byte{byte(markDamaged), 0, 0}))
+	s.nodes[0].requireNoError(storage.WriteAtomicFile(s.nodes[0].fs, marksName, []byte{byte(recovery.MarkDamaged), 0, 0}))
 	for _, node := range s.nodes[:3] {
 		node.start()
 	}
@@ -323,8 +324,8 @@ func TestPeersLearnARecoveredRunAtOnce(t *testing.T) {
 	s.runFor(3 * time.Millisecond)
 	for _, r := range moved.manager.replicas {
 		for _, peer := range s.nodes[1:] {
-			if known := peer.manager.findReplica(r.shard).runs.getRun(r.id); known.RecoveredID != r.recovery.runID {
-				t.Errorf("node=%d has run=%+v in shard=%d, expected recoveredID=%d", peer.id, known, r.shard, r.recovery.runID)
+			if known := peer.manager.findReplica(r.shard).recovery.Runs.GetRun(r.id); known.RecoveredID != r.recovery.RunID {
+				t.Errorf("node=%d has run=%+v in shard=%d, expected recoveredID=%d", peer.id, known, r.shard, r.recovery.RunID)
 			}
 		}
 	}

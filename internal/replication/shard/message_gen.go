@@ -4,8 +4,10 @@ package shard
 
 import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/tinylib/msgp/msgp"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Size limits for msgp deserialization
@@ -244,7 +246,7 @@ func (z *chunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.ImageIndex)
 	o = msgp.AppendUint32(o, z.Checksum)
 	o = msgp.AppendBool(o, z.IsSmall)
-	o = msgp.AppendUint8(o, z.SizeShift)
+	o = msgp.AppendInt8(o, z.SizeShift)
 	return
 }
 
@@ -297,7 +299,7 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SizeShift, bts, err = msgp.ReadUint8Bytes(bts)
+		z.SizeShift, bts, err = msgp.ReadInt8Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SizeShift")
 			return
@@ -319,7 +321,7 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chunkRequest) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size
+	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Int8Size
 	return
 }
 
@@ -390,101 +392,6 @@ func (z creationState) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *entry) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Position.Term)
-	o = msgp.AppendUint64(o, z.Position.Index)
-	o = msgp.AppendBool(o, z.IsMembershipChange)
-	o, err = z.Data.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position")
-			return
-		}
-		for zb0002 > 0 {
-			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Position", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Position", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsMembershipChange, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsMembershipChange")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Data.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Data")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *entry) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Data.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 20
@@ -517,13 +424,10 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.RunID)
 	o = msgp.AppendBool(o, z.IsProven)
 	o = msgp.AppendInt(o, z.WitnessedNodeCount)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
-	for za0001 := range z.Runs {
-		o, err = z.Runs[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0001)
-			return
-		}
+	o, err = z.Runs.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
+		return
 	}
 	if z.Raft == nil {
 		o = msgp.AppendNil(o)
@@ -546,12 +450,12 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if z.PollAnswer == nil {
+	if z.PollResponse == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.PollAnswer.MarshalMsg(o)
+		o, err = z.PollResponse.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "PollAnswer")
+			err = msgp.WrapError(err, "PollResponse")
 			return
 		}
 	}
@@ -668,7 +572,7 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "From")
 				return
 			}
-			z.From = memberID(zb0003)
+			z.From = group.MemberID(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -680,7 +584,7 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "To")
 				return
 			}
-			z.To = memberID(zb0004)
+			z.To = group.MemberID(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -725,27 +629,10 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Runs.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Runs")
 			return
-		}
-		if zb0005 > zdc5d9100limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Runs) >= int(zb0005) {
-			z.Runs = (z.Runs)[:zb0005]
-		} else {
-			z.Runs = make(runTable, zb0005)
-		}
-		for za0001 := range z.Runs {
-			bts, err = z.Runs[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Runs", za0001)
-				return
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -779,19 +666,19 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.PollRequest == nil {
 				z.PollRequest = new(pollRequest)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PollRequest")
 				return
 			}
-			for zb0006 > 0 {
+			for zb0005 > 0 {
 				z.PollRequest.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "PollRequest", "Nonce")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				bts, err = z.PollRequest.Newest.UnmarshalMsg(bts)
@@ -799,10 +686,10 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "PollRequest", "Newest")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -819,14 +706,14 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.PollAnswer = nil
+			z.PollResponse = nil
 		} else {
-			if z.PollAnswer == nil {
-				z.PollAnswer = new(pollAnswer)
+			if z.PollResponse == nil {
+				z.PollResponse = new(recovery.PollResponse)
 			}
-			bts, err = z.PollAnswer.UnmarshalMsg(bts)
+			bts, err = z.PollResponse.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PollAnswer")
+				err = msgp.WrapError(err, "PollResponse")
 				return
 			}
 		}
@@ -923,10 +810,7 @@ func (z *envelope) Msgsize() (s int) {
 	} else {
 		s += z.Bootstrap.Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Runs {
-		s += z.Runs[za0001].Msgsize()
-	}
+	s += msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + z.Runs.Msgsize()
 	if z.Raft == nil {
 		s += msgp.NilSize
 	} else {
@@ -937,10 +821,10 @@ func (z *envelope) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + z.PollRequest.Newest.Msgsize()
 	}
-	if z.PollAnswer == nil {
+	if z.PollResponse == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.PollAnswer.Msgsize()
+		s += z.PollResponse.Msgsize()
 	}
 	if z.ChunkRequest == nil {
 		s += msgp.NilSize
@@ -958,148 +842,6 @@ func (z *envelope) Msgsize() (s int) {
 		s += z.FragmentRequest.Msgsize()
 	}
 	s += msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *evidence) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendUint64(o, z.Incarnation)
-	o = msgp.AppendBool(o, z.HasServed)
-	o, err = z.Membership.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Membership")
-		return
-	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Committed.Term)
-	o = msgp.AppendUint64(o, z.Committed.Index)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Records.Length)
-	o = msgp.AppendUint32(o, z.Records.Checksum)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Incarnation")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasServed, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasServed")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Membership.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Membership")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Committed")
-			return
-		}
-		for zb0002 > 0 {
-			z.Committed.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Committed", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Committed.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Committed", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Records")
-			return
-		}
-		for zb0003 > 0 {
-			z.Records.Length, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Records", "Length")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Records.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Records", "Checksum")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *evidence) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + z.Membership.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 
@@ -1153,233 +895,6 @@ func (z *latencySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z latencySummary) Msgsize() (s int) {
 	s = 1 + msgp.DurationSize + msgp.DurationSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendUint32(o, z.Version)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Position.Term)
-	o = msgp.AppendUint64(o, z.Position.Index)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
-	for za0001 := range z.Voters {
-		o = msgp.AppendUint64(o, uint64(z.Voters[za0001]))
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Learners)))
-	for za0002 := range z.Learners {
-		o = msgp.AppendUint64(o, uint64(z.Learners[za0002]))
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Outgoing)))
-	for za0003 := range z.Outgoing {
-		o = msgp.AppendUint64(o, uint64(z.Outgoing[za0003]))
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
-	for za0004 := range z.Runs {
-		o, err = z.Runs[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0004)
-			return
-		}
-	}
-	o = msgp.AppendUint64(o, z.Incarnation)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Version, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position")
-			return
-		}
-		for zb0002 > 0 {
-			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Position", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Position", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Voters")
-			return
-		}
-		if zb0003 > zdc5d9100limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Voters) >= int(zb0003) {
-			z.Voters = (z.Voters)[:zb0003]
-		} else {
-			z.Voters = make([]memberID, zb0003)
-		}
-		for za0001 := range z.Voters {
-			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Voters", za0001)
-					return
-				}
-				z.Voters[za0001] = memberID(zb0004)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Learners")
-			return
-		}
-		if zb0005 > zdc5d9100limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Learners) >= int(zb0005) {
-			z.Learners = (z.Learners)[:zb0005]
-		} else {
-			z.Learners = make([]memberID, zb0005)
-		}
-		for za0002 := range z.Learners {
-			{
-				var zb0006 uint64
-				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Learners", za0002)
-					return
-				}
-				z.Learners[za0002] = memberID(zb0006)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Outgoing")
-			return
-		}
-		if zb0007 > zdc5d9100limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Outgoing) >= int(zb0007) {
-			z.Outgoing = (z.Outgoing)[:zb0007]
-		} else {
-			z.Outgoing = make([]memberID, zb0007)
-		}
-		for za0003 := range z.Outgoing {
-			{
-				var zb0008 uint64
-				zb0008, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Outgoing", za0003)
-					return
-				}
-				z.Outgoing[za0003] = memberID(zb0008)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Runs")
-			return
-		}
-		if zb0009 > zdc5d9100limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Runs) >= int(zb0009) {
-			z.Runs = (z.Runs)[:zb0009]
-		} else {
-			z.Runs = make(runTable, zb0009)
-		}
-		for za0004 := range z.Runs {
-			bts, err = z.Runs[za0004].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Runs", za0004)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Incarnation")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *membership) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Learners) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Outgoing) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0004 := range z.Runs {
-		s += z.Runs[za0004].Msgsize()
-	}
-	s += msgp.Uint64Size
 	return
 }
 
@@ -1484,204 +999,6 @@ func (z *nodeHealth) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *pollAnswer) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
-	o = msgp.AppendUint64(o, z.Nonce)
-	o = msgp.AppendUint64(o, z.Term)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Last.Term)
-	o = msgp.AppendUint64(o, z.Last.Index)
-	o = msgp.AppendBool(o, z.IsVoter)
-	o = msgp.AppendBool(o, z.IsProven)
-	o = msgp.AppendUint8(o, uint8(z.Mark))
-	o = msgp.AppendBool(o, z.IsHalted)
-	o = msgp.AppendBool(o, z.HasPassedPoll)
-	o = msgp.AppendBool(o, z.IsActive)
-	o, err = z.Evidence.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Evidence")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
-	for za0001 := range z.Pending {
-		o, err = z.Pending[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Pending", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *pollAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Nonce")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Term")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Last")
-			return
-		}
-		for zb0002 > 0 {
-			z.Last.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Last", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Last.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Last", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsVoter, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsVoter")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsProven, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsProven")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint8
-			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Mark")
-				return
-			}
-			z.Mark = diskMark(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsHalted, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsHalted")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasPassedPoll, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasPassedPoll")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsActive, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsActive")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Evidence.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Evidence")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pending")
-			return
-		}
-		if zb0004 > zdc5d9100limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Pending) >= int(zb0004) {
-			z.Pending = (z.Pending)[:zb0004]
-		} else {
-			z.Pending = make([]membership, zb0004)
-		}
-		for za0001 := range z.Pending {
-			bts, err = z.Pending[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pending", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *pollAnswer) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Evidence.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Pending {
-		s += z.Pending[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *pollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1735,59 +1052,6 @@ func (z *pollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pollRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Newest.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z position) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Term)
-	o = msgp.AppendUint64(o, z.Index)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *position) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Term")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Index")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z position) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1849,7 +1113,7 @@ func (z *raftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Type")
 				return
 			}
-			z.Type = raftpb.MessageType(zb0002)
+			z.Type = raftnode.MessageType(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1939,7 +1203,7 @@ func (z *raftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Entries) >= int(zb0004) {
 			z.Entries = (z.Entries)[:zb0004]
 		} else {
-			z.Entries = make([]entry, zb0004)
+			z.Entries = make([]raftnode.Entry, zb0004)
 		}
 		for za0001 := range z.Entries {
 			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
@@ -2021,176 +1285,6 @@ func (z *raftMessage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z recordPrefix) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Length)
-	o = msgp.AppendUint32(o, z.Checksum)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *recordPrefix) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Length, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Length")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Checksum")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z recordPrefix) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z run) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, uint64(z.Member))
-	o = msgp.AppendUint64(o, z.ID)
-	o = msgp.AppendUint64(o, z.RecoveredID)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *run) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Member")
-				return
-			}
-			z.Member = memberID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RecoveredID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RecoveredID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z run) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z runTable) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendArrayHeader(o, uint32(len(z)))
-	for za0001 := range z {
-		o, err = z[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *runTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0002 > zdc5d9100limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap((*z)) >= int(zb0002) {
-		(*z) = (*z)[:zb0002]
-	} else {
-		(*z) = make(runTable, zb0002)
-	}
-	for zb0001 := range *z {
-		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, zb0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z runTable) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize
-	for zb0003 := range z {
-		s += z[zb0003].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *witnessMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
@@ -2204,14 +1298,16 @@ func (z *witnessMessage) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Evidence")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Checked.Term)
-	o = msgp.AppendUint64(o, z.Checked.Index)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.CheckedRecords.Length)
-	o = msgp.AppendUint32(o, z.CheckedRecords.Checksum)
+	o, err = z.Checked.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Checked")
+		return
+	}
+	o, err = z.CheckedRecords.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CheckedRecords")
+		return
+	}
 	if z.Displaced == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2273,70 +1369,18 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Checked.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Checked")
 			return
 		}
-		for zb0002 > 0 {
-			z.Checked.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Checked", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Checked.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Checked", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.CheckedRecords.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "CheckedRecords")
 			return
-		}
-		for zb0003 > 0 {
-			z.CheckedRecords.Length, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CheckedRecords", "Length")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.CheckedRecords.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CheckedRecords", "Checksum")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2349,7 +1393,7 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Displaced = nil
 		} else {
 			if z.Displaced == nil {
-				z.Displaced = new(evidence)
+				z.Displaced = new(recovery.Evidence)
 			}
 			bts, err = z.Displaced.UnmarshalMsg(bts)
 			if err != nil {
@@ -2374,7 +1418,7 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *witnessMessage) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + z.Evidence.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Int64Size + msgp.Uint32Size
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + z.Evidence.Msgsize() + z.Checked.Msgsize() + z.CheckedRecords.Msgsize()
 	if z.Displaced == nil {
 		s += msgp.NilSize
 	} else {

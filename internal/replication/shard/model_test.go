@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 // recentWriteCount is the number of acknowledged writes that each new leader is checked for.
@@ -81,7 +82,7 @@ func (m *shardModel) checkRecords(getRecord func(string) ([]byte, bool, error), 
 func (m *model) checkReplicas(manager *ReplicaManager) {
 	for _, r := range manager.replicas {
 		index := r.state.applied.Index
-		if m.isDivergenceAllowed || r.phase > phaseActive || m.checkedIndexes[r] == index {
+		if m.isDivergenceAllowed || r.recovery.Phase > recovery.PhaseActive || m.checkedIndexes[r] == index {
 			continue
 		}
 		m.checkedIndexes[r] = index

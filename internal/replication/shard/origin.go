@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 )
 
@@ -15,7 +16,7 @@ import (
 const OriginFileName = "origin"
 
 // fileOrigin tells a data directory from a copy of its files, which has the same bytes but other birth times. It cannot
-// see a snapshot of the volume, and canary.go covers restores that keep the identity file's inode. Each field is 0 if it is unknown.
+// see a snapshot of the volume, and restoreMarker.go covers restores that keep the identity file's inode. Each field is 0 if it is unknown.
 type fileOrigin struct {
 	IdentityBirth int64
 	// SegmentBirth is the latest of the WAL segments that were born after their last modification. Such a file is
@@ -69,47 +70,47 @@ func (m *ReplicaManager) markCopiedDirectory() error {
 	origin, findErr := m.findOrigin()
 	names, listErr := m.config.FS.List()
 	isCopy, err := origin.isCopyOf(saved), errors.Join(loadErr, findErr, listErr)
-	for _, name := range []string{canaryName, startCanaryName} {
+	for _, name := range []string{restoreMarkerName, startRestoreMarkerName} {
 		if err == nil && !isCopy && saved.IdentityBirth != 0 && slices.Contains(names, name) {
-			isCopy, err = isCanaryRestored(m.config.FS, name)
+			isCopy, err = isRestoreMarkerRestored(m.config.FS, name)
 		}
 	}
-	if m.canary.isCopy = isCopy; err != nil || !isCopy {
+	if m.restoreMarker.isCopy = isCopy; err != nil || !isCopy {
 		return err
 	}
 	m.config.Logger.Warn("the data directory is a copy, so without a watermark it confirms no other disk until it has caught up")
 	for _, shard := range listSiteShards(m.config.Cluster, m.config.Node) {
 		if slices.Contains(names, getCheckpointName(shard)) {
-			m.addMark(shard, markCopied)
+			m.addMark(shard, recovery.MarkCopied)
 		}
 	}
 	return m.saveMarks()
 }
 
-// beginCanary must follow replayLog. It blocks.
-func (m *ReplicaManager) beginCanary() (err error) {
-	if m.canary.isCopy = m.canary.isCopy && len(m.witness.records) > 0; m.canary.isCopy {
+// beginRestoreMarker must follow replayLog. It blocks.
+func (m *ReplicaManager) beginRestoreMarker() (err error) {
+	if m.restoreMarker.isCopy = m.restoreMarker.isCopy && len(m.witness.records) > 0; m.restoreMarker.isCopy {
 		m.markRecordsOutdated()
 		return nil
 	}
-	if m.canary.isEnabled, err = m.saveOrigin(); m.canary.isEnabled {
-		m.finishCanary(recreateCanaries(m.config.FS))
+	if m.restoreMarker.isEnabled, err = m.saveOrigin(); m.restoreMarker.isEnabled {
+		m.finishRestoreMarker(recreateCanaries(m.config.FS))
 	}
 	return err
 }
 
 // saveOriginOfCopy follows the WAL's first flush, which has saved that the copy's witness records are outdated.
 func (m *ReplicaManager) saveOriginOfCopy() {
-	m.canary.isWriting = true
-	var canaryErr error
+	m.restoreMarker.isWriting = true
+	var restoreMarkerErr error
 	m.config.Executor.Submit(func() error {
 		_, err := m.saveOrigin()
-		canaryErr = recreateCanaries(m.config.FS)
+		restoreMarkerErr = recreateCanaries(m.config.FS)
 		return err
 	}, func(err error) {
 		m.setError(err)
-		m.canary = canary{isEnabled: true}
-		m.finishCanary(canaryErr)
+		m.restoreMarker = restoreMarker{isEnabled: true}
+		m.finishRestoreMarker(restoreMarkerErr)
 	})
 }
 

@@ -6,25 +6,26 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 // timedFS gives every file the birth time 1, and the modification time 2, unless births has its name.
-// A negative value is a birth before the clock was set back. All times of the canary are those of its creation.
+// A negative value is a birth before the clock was set back. All times of the restoreMarker are those of its creation.
 type timedFS struct {
 	*disk.MemoryFS
 	births map[string]int64
 }
 
 func (fs timedFS) Remove(name string) error {
-	if strings.HasPrefix(name, canaryName) {
+	if strings.HasPrefix(name, restoreMarkerName) {
 		fs.births[name]++
 	}
 	return fs.MemoryFS.Remove(name)
 }
 
 func (fs timedFS) GetFileTimes(name string) (disk.FileTimes, error) {
-	if birth := fs.births[name]; strings.HasPrefix(name, canaryName) {
+	if birth := fs.births[name]; strings.HasPrefix(name, restoreMarkerName) {
 		return disk.FileTimes{Birth: birth, Modification: birth, Change: birth}, nil
 	}
 	if birth := fs.births[name]; birth < 0 {
@@ -36,8 +37,8 @@ func (fs timedFS) GetFileTimes(name string) (disk.FileTimes, error) {
 // restoreFiles replaces the node's disk, on which the files that have the prefix are new inodes.
 func (n *testNode) restoreFiles(backup *disk.MemoryFS, prefix string) {
 	n.fs, n.births = backup.Clone(), map[string]int64{}
-	if !strings.HasPrefix(canaryName, prefix) {
-		for _, name := range n.listFiles(canaryName) {
+	if !strings.HasPrefix(restoreMarkerName, prefix) {
+		for _, name := range n.listFiles(restoreMarkerName) {
 			n.requireNoError(n.fs.Remove(name)) // The backup omits it.
 		}
 	}
@@ -50,7 +51,7 @@ func (n *testNode) restoreFiles(backup *disk.MemoryFS, prefix string) {
 }
 
 func TestSiteOnRestoredFilesElectsNoLeader(t *testing.T) {
-	for tool, prefix := range map[string]string{"cp": "", "cp without the canary": identityName, "rsync without the canary": "wal-", "rsync without times or in place": canaryName} {
+	for tool, prefix := range map[string]string{"cp": "", "cp without the restoreMarker": identityName, "rsync without the restoreMarker": "wal-", "rsync without times or in place": restoreMarkerName} {
 		t.Run(tool, func(t *testing.T) {
 			s := startTimedSite(t)
 			var backups, latestDisks []*disk.MemoryFS
@@ -84,20 +85,20 @@ func TestSiteOnRestoredFilesElectsNoLeader(t *testing.T) {
 }
 
 // The backup is from the running node, so only a later creation makes the restored birth time differ.
-func TestCanaryIsCreatedAnewWhileTheWALGrows(t *testing.T) {
+func TestRestoreMarkerIsCreatedAnewWhileTheWALGrows(t *testing.T) {
 	s := startTimedSite(t)
 	node := s.nodes[0]
-	node.writeFileAt(canaryName, []byte("backed up"), 0)
-	s.runFor(canaryInterval + 2*tickInterval)
-	if data := node.readFile(canaryName); strings.HasPrefix(string(data), "backed up") {
-		t.Errorf("canary=%q, expected a new file after writes to the WAL", data)
+	node.writeFileAt(restoreMarkerName, []byte("backed up"), 0)
+	s.runFor(restoreMarkerInterval + 2*tickInterval)
+	if data := node.readFile(restoreMarkerName); strings.HasPrefix(string(data), "backed up") {
+		t.Errorf("restoreMarker=%q, expected a new file after writes to the WAL", data)
 	}
 	s.writeInterval = 0
-	s.runFor(3 * canaryInterval)
-	node.writeFileAt(canaryName, []byte("backed up"), 0)
-	s.runFor(3 * canaryInterval)
-	if !strings.HasPrefix(string(node.readFile(canaryName)), "backed up") {
-		t.Error("an idle node has created a new canary")
+	s.runFor(3 * restoreMarkerInterval)
+	node.writeFileAt(restoreMarkerName, []byte("backed up"), 0)
+	s.runFor(3 * restoreMarkerInterval)
+	if !strings.HasPrefix(string(node.readFile(restoreMarkerName)), "backed up") {
+		t.Error("an idle node has created a new restoreMarker")
 	}
 }
 
@@ -105,30 +106,30 @@ func TestRestoredBackupFromAfterAPowerLossIsMarked(t *testing.T) {
 	s := startTimedSite(t)
 	node := s.nodes[0]
 	node.kill()
-	node.requireNoError(node.fs.Remove(canaryName))
-	node.writeFileAt(canaryName, nil, 0) // As ext4 leaves an unsynced file.
+	node.requireNoError(node.fs.Remove(restoreMarkerName))
+	node.writeFileAt(restoreMarkerName, nil, 0) // As ext4 leaves an unsynced file.
 	backup := node.fs.Clone()
 	node.start()
 	s.requireSteadyState(3 * time.Second)
 	node.crash()
-	node.restoreFiles(backup, canaryName)
+	node.restoreFiles(backup, restoreMarkerName)
 	node.start()
-	if mark := node.manager.findReplica(0).getMark(); mark != markCopied {
-		t.Errorf("mark=%d, expected %d", mark, markCopied)
+	if mark := node.manager.findReplica(0).recovery.GetMark(); mark != recovery.MarkCopied {
+		t.Errorf("mark=%d, expected %d", mark, recovery.MarkCopied)
 	}
 }
 
-func TestPowerLossDoesNotRestoreACopiedCanary(t *testing.T) {
+func TestPowerLossDoesNotRestoreACopiedRestoreMarker(t *testing.T) {
 	s := startTimedSite(t)
 	node := s.nodes[0]
 	for range 10 {
 		node.kill()
 		node.restoreFiles(node.fs, "")
-		node.writeFileAt(canaryName, []byte("copied"), 0)
+		node.writeFileAt(restoreMarkerName, []byte("copied"), 0)
 		node.start()
 		node.crash()
-		if data := node.readFile(canaryName); strings.HasPrefix(string(data), "copied") {
-			t.Fatalf("canary=%q after a power loss, expected a new file or none", data)
+		if data := node.readFile(restoreMarkerName); strings.HasPrefix(string(data), "copied") {
+			t.Fatalf("restoreMarker=%q after a power loss, expected a new file or none", data)
 		}
 		s.runFor(time.Millisecond)
 	}

@@ -3,9 +3,8 @@ package shard
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
 )
 
 // maxOutboxBytes is the size at which a message leaves without waiting for more envelopes.
@@ -37,7 +36,7 @@ func (o *outbox) add(to topology.NodeID, added *envelope) {
 	}
 	queue.message = appendEncoding(queue.message, added)
 	// Holding heartbeat responses makes an idle node send to each partner once per tick.
-	if added.Raft == nil || added.Raft.Type != raftpb.MsgHeartbeatResp {
+	if added.Raft == nil || added.Raft.Type != raftnode.HeartbeatResponse {
 		queue.isUrgent, o.hasUrgentMessages = true, true
 	}
 	if len(queue.message) >= maxOutboxBytes {

@@ -5,22 +5,23 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
 )
 
 // pingInterval is the period at which a leader that lacks a member looks for running nodes.
 const pingInterval = time.Second
 
-// selectPlacement returns up to len(founding) running nodes on distinct hosts. In order of priority they
-// are founding nodes, current members, other nodes of the site, and drained members.
-func (s *supervisor) selectPlacement(founding []topology.NodeID) (placement []topology.NodeID) {
+// selectPlacement returns up to len(initial) running nodes on distinct hosts. In order of priority they
+// are initial nodes, current members, other nodes of the site, and drained members.
+func (s *supervisor) selectPlacement(initial []topology.NodeID) (placement []topology.NodeID) {
 	r, m := s.replica, s.replica.manager
 	mayPing := m.clock >= s.nextPing
 	considerNodes := func(nodes []topology.NodeID, isDrained bool) {
 		for _, node := range nodes {
-			if len(placement) == len(founding) || m.isDrained(node) != isDrained || m.countOnHost(placement, node) > 0 {
+			if len(placement) == len(initial) || m.isDrained(node) != isDrained || m.countOnHost(placement, node) > 0 {
 				continue
 			}
-			member, isMember := r.state.membership.findMember(node)
+			member, isMember := r.state.membership.FindMember(node)
 			pongTime, hasPong := m.pongTimes[node]
 			if isMember && s.getTimeWithoutProgress(member) < m.config.Tuning.ReplacementTimeout ||
 				!isMember && hasPong && m.clock-pongTime < pingInterval {
@@ -31,10 +32,10 @@ func (s *supervisor) selectPlacement(founding []topology.NodeID) (placement []to
 			}
 		}
 	}
-	members := slices.Concat(listNodes(r.state.membership.Voters), listNodes(r.state.membership.Learners))
-	considerNodes(founding, false)
+	members := slices.Concat(group.ListNodes(r.state.membership.Voters), group.ListNodes(r.state.membership.Learners))
+	considerNodes(initial, false)
 	considerNodes(members, false)
-	if len(placement) < len(founding) {
+	if len(placement) < len(initial) {
 		considerNodes(ListReplacementNodes(m.config.Cluster, r.shard), false)
 		considerNodes(members, true)
 	}
@@ -77,4 +78,8 @@ func (m *ReplicaManager) countOnHost(nodes []topology.NodeID, node topology.Node
 		}
 	}
 	return count
+}
+
+func (m *ReplicaManager) isDrained(id topology.NodeID) bool {
+	return group.IsDrained(m.config.Cluster, id)
 }

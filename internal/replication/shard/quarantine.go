@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
@@ -43,8 +44,8 @@ func (m *ReplicaManager) quarantineReplica(shard topology.ShardID, damage replic
 	m.config.Logger.Error("replica is damaged; rebuilding it from its peers", "shard", m.config.Cluster.FormatShard(shard), "error", damage.cause)
 	m.counters.Rebuilds++
 	fs, r := m.config.FS, m.findReplica(shard)
-	if damage.image != nil && r.getMark()&^markCopied == 0 {
-		merged := r.captureCheckpoint(*damage.image, r.log.getEntriesAfter(damage.image.Applied.Index))
+	if damage.image != nil && r.recovery.GetMark()&^recovery.MarkCopied == 0 {
+		merged := r.captureCheckpoint(*damage.image, slices.Collect(r.raft.RangeEntriesAfter(damage.image.Applied.Index)))
 		if err := storage.WriteAtomicFile(fs, getMergedName(shard), encodeForDisk(nil, merged)); err != nil {
 			return err
 		}
@@ -63,7 +64,7 @@ func (m *ReplicaManager) quarantineReplica(shard topology.ShardID, damage replic
 		return err
 	}
 	empty := m.newCheckpoint(shard, r.id)
-	empty.Newest, empty.RecoveryNumber = r.newest, r.recoveryNumber
+	empty.Newest, empty.RecoveryNumber = r.recovery.Newest, r.recoveryNumber
 	return m.createReplica(empty)
 }
 
@@ -90,7 +91,7 @@ func (m *ReplicaManager) restoreRepairedReplica(shard topology.ShardID) error {
 	if err := errors.Join(m.findReplica(shard).closeRecords(), storage.WriteAtomicFile(fs, getCheckpointName(shard), encodeForDisk(nil, merged))); err != nil {
 		return err
 	}
-	m.marks.current[shard.GetIndex()] &= byte(markCopied)
+	m.marks.current[shard.GetIndex()] &= byte(recovery.MarkCopied)
 	if err := m.saveMarks(); err != nil {
 		return err
 	}
@@ -102,7 +103,7 @@ func (m *ReplicaManager) restoreRepairedReplica(shard topology.ShardID) error {
 }
 
 func (m *ReplicaManager) checkRepairedRecords(shard topology.ShardID) (merged *checkpoint, err error) {
-	if r := m.findReplica(shard); r != nil && (r.log.getLast().Index > 0 || r.hardState.Term > 0) {
+	if r := m.findReplica(shard); r != nil && (r.raft.GetLast().Index > 0 || r.raft.GetTerm() > 0) {
 		return nil, errors.New("the replica has joined its peers since the damage")
 	}
 	if merged, err = m.readCheckpoint(shard, getMergedName(shard)); err != nil {
@@ -155,9 +156,9 @@ func (m *ReplicaManager) advanceQuarantine() {
 // hasRecovered reports whether this disk holds all that the node has promised to shard, or has nothing of it.
 func (m *ReplicaManager) hasRecovered(shard topology.ShardID) bool {
 	r := m.findReplica(shard)
-	if r != nil && r.phase == phaseRemoved {
+	if r != nil && r.recovery.Phase == recovery.PhaseRemoved {
 		// Its files stay, because a lost checkpoint may be that of a later member which no responding peer knows.
 		return !slices.Contains(m.quarantine.shards, shard)
 	}
-	return r != nil && r.phase == phaseActive && r.watermark.Member != 0
+	return r != nil && r.recovery.Phase == recovery.PhaseActive && r.watermark.Member != 0
 }

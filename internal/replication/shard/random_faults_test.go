@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
@@ -96,8 +97,8 @@ func (f *faultInjector) vouchForLostWitnessRecords() {
 	}
 	for _, node := range f.nodes {
 		for _, r := range node.manager.replicas {
-			witnesses := r.selectIndependentWitnesses(r.newest.Voters).listAll()
-			if r.phase == phasePolling && len(witnesses) > 0 && !r.hasPolledQuorum(r.hasProof) && len(r.listSilentVoters()) == 0 &&
+			witnesses := r.recovery.SelectIndependentWitnesses(r.recovery.Newest.Voters).ListAll()
+			if r.recovery.Phase == recovery.PhasePolling && len(witnesses) > 0 && !r.recovery.HasPolledQuorum(r.recovery.HasProof) && len(r.recovery.ListUnresponsiveVoters()) == 0 &&
 				!slices.ContainsFunc(witnesses, func(id topology.NodeID) bool { return !hasLostRecord(id, r.shard) }) {
 				node.runOnLoop(node.manager, func() {
 					f.t.Logf("vouch at node=%d for shard=%d: err=%v", node.id, r.shard, node.manager.Vouch(r.shard))
@@ -202,9 +203,9 @@ func (f *faultInjector) hasRecovered(node *testNode) bool {
 		if leader == nil {
 			return true
 		}
-		member, isMember := leader.manager.findReplica(shard).newest.findMember(node.id)
+		member, isMember := leader.manager.findReplica(shard).recovery.Newest.FindMember(node.id)
 		r := node.manager.findReplica(shard)
-		return isMember && (r == nil || r.id != member || r.phase != phaseActive || !r.isLogDurable())
+		return isMember && (r == nil || r.id != member || r.recovery.Phase != recovery.PhaseActive || !r.isLogDurable())
 	})
 }
 

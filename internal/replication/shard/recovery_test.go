@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
@@ -53,7 +54,7 @@ func TestRestartWaitsForUnresponsiveVoter(t *testing.T) {
 		t.Fatalf("a leader was elected without the acknowledged batches\n%s", s.describe())
 	}
 	if status := s.nodes[1].manager.GetStatus()[0]; status.Role != RoleRecovering || !strings.Contains(status.Problem, "[fra-0]") {
-		t.Errorf("status=%+v does not name the silent voter", status)
+		t.Errorf("status=%+v does not name the unresponsive voter", status)
 	}
 	s.nodes[0].start()
 	s.requireSteadyState(5 * time.Second)
@@ -75,46 +76,46 @@ func TestRestoredVoterWaitsForUnresponsiveVoter(t *testing.T) {
 
 func TestResponsesFromBeforeTheRestartAreIgnored(t *testing.T) {
 	s := newTestSite(t, 1, newTestCluster(3, 0, 3))
-	var answers []*envelope
+	var responses []*envelope
 	s.isDropped = func(_, to topology.NodeID, sent *envelope) bool {
-		if to == 1 && sent.PollAnswer != nil {
-			answers = append(answers, sent)
+		if to == 1 && sent.PollResponse != nil {
+			responses = append(responses, sent)
 		}
 		return false
 	}
 	s.startAll()
 	s.runFor(time.Second)
-	s.nodes[1].restartWith(s.nodes[1].fs) // The first poll's answers describe empty logs, which confirm nothing.
+	s.nodes[1].restartWith(s.nodes[1].fs) // The first poll's responses describe empty logs, which confirm nothing.
 	s.runFor(time.Second)
 	s.isDropped = isolateNode(1)
 	s.nodes[1].restartWith(s.nodes[1].fs)
-	for _, answer := range answers {
-		s.nodes[1].deliverEnvelope(answer)
+	for _, response := range responses {
+		s.nodes[1].deliverEnvelope(response)
 	}
 	s.runFor(2 * time.Second) // Outlasts the wait for every witness.
-	if status := s.nodes[1].manager.GetStatus()[0]; len(answers) == 0 || status.Role != RoleRecovering {
-		t.Errorf("status=%+v after answerCount=%d stale answers", status, len(answers))
+	if status := s.nodes[1].manager.GetStatus()[0]; len(responses) == 0 || status.Role != RoleRecovering {
+		t.Errorf("status=%+v after responseCount=%d stale responses", status, len(responses))
 	}
 }
 
 func TestVoteOfTheAdoptedTermIsSpent(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.isDropped = func(from, to topology.NodeID, sent *envelope) bool {
-		if from == 1 && sent.Raft != nil && sent.Raft.Type == raftpb.MsgVoteResp && !sent.Raft.Reject {
+		if from == 1 && sent.Raft != nil && sent.Raft.Type == raftnode.VoteResponse && !sent.Raft.Reject {
 			t.Errorf("node 1 voted again in term=%d", sent.Raft.Term)
 		}
 		return to == 1 && sent.Raft != nil
 	}
 	s.nodes[1].restartWith(disk.NewMemoryFS())
-	s.waitUntil(time.Second, "node 1 has polled", func() bool { return s.nodes[1].manager.findReplica(0).phase == phaseCatchingUp })
+	s.waitUntil(time.Second, "node 1 has polled", func() bool { return s.nodes[1].manager.findReplica(0).recovery.Phase == recovery.PhaseCatchingUp })
 	term := s.nodes[0].manager.GetStatus()[0].Term
 	s.nodes[1].deliverEnvelope(&envelope{
-		From: makeMemberID(0, 2), To: makeMemberID(0, 1), Raft: &raftMessage{Type: raftpb.MsgVote, Term: term, LogTerm: term, Index: 1 << 20},
+		From: group.MakeMemberID(0, 2), To: group.MakeMemberID(0, 1), Raft: &raftMessage{Type: raftnode.Vote, Term: term, LogTerm: term, Index: 1 << 20},
 	})
 	s.runFor(tickInterval)
 }
 
-func (n *testNode) deliverEnvelope(sent *envelope) { n.deliverFrom(sent.From.getNode(), sent) }
+func (n *testNode) deliverEnvelope(sent *envelope) { n.deliverFrom(sent.From.GetNode(), sent) }
 
 func (n *testNode) deliverFrom(from topology.NodeID, sent *envelope) {
 	n.runOnLoop(n.manager, func() { n.manager.Receive(n.site.now, from, appendEncoding([]byte{wireVersion}, sent)) })
@@ -195,7 +196,7 @@ func TestReplicaBehindItsTargetElectsNoShorterLog(t *testing.T) {
 	leader.runOnLoop(leader.manager, func() { leader.writers[0].write(s.random) }) // Node 1 may have acknowledged it.
 	s.runFor(10 * time.Millisecond)
 	node.restartWith(node.fs)
-	s.waitUntil(tickInterval, "node 1 has polled", func() bool { return node.manager.findReplica(0).phase == phaseCatchingUp })
+	s.waitUntil(tickInterval, "node 1 has polled", func() bool { return node.manager.findReplica(0).recovery.Phase == recovery.PhaseCatchingUp })
 	leader.isPaused = true
 	s.requireNoLeader(2 * time.Second)
 	node.kill() // An unfinished recovery leaves no proof.
@@ -209,7 +210,7 @@ func TestVoteRequestsAndPollResponsesWaitForTheFsync(t *testing.T) {
 	s.runFor(time.Second)
 	term := s.nodes[1].manager.GetStatus()[0].Term
 	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
-		revealsTerm := (sent.Raft != nil && sent.Raft.Type == raftpb.MsgVote) || (sent.PollAnswer != nil && sent.PollAnswer.Term > term)
+		revealsTerm := (sent.Raft != nil && sent.Raft.Type == raftnode.Vote) || (sent.PollResponse != nil && sent.PollResponse.Term > term)
 		if from == 1 && sent.Shard == 0 && revealsTerm {
 			t.Fatalf("node 1 revealed an unsynced term in envelope=%+v", sent)
 		}
@@ -228,7 +229,7 @@ func TestPollWaitsForThePendingVoters(t *testing.T) {
 	s.setDrained(2, true)
 	s.isDropped = func(from, _ topology.NodeID, sent *envelope) bool {
 		isPromoting := slices.Contains(s.nodes[0].manager.GetStatus()[0].PendingVoters, 3)
-		return isPromoting && (from == 3 || (sent.Raft != nil && sent.Raft.Type == raftpb.MsgAppResp))
+		return isPromoting && (from == 3 || (sent.Raft != nil && sent.Raft.Type == raftnode.AppendResponse))
 	}
 	s.runFor(2 * time.Second)
 	s.nodes[1].restartWith(s.nodes[1].fs)
@@ -249,20 +250,20 @@ func TestRestoredFollowerOfAnIdleShardCatchesUp(t *testing.T) {
 	s.waitUntil(2*time.Second, "node 1 has caught up", func() bool { return s.nodes[1].manager.GetStatus()[0].Problem == "" })
 }
 
-// Node 2 answers, and then acknowledges a batch that node 0 commits and loses before its own answer.
-func TestAnswersFromBeforeAnotherVotersRestartEndNoRound(t *testing.T) {
+// Node 2 responses, and then acknowledges a batch that node 0 commits and loses before its own response.
+func TestResponsesFromBeforeAnotherVotersRestartEndNoRound(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	oldDisk, poller := s.nodes[0].fs.Clone(), s.nodes[1]
 	s.isDropped = func(from, to topology.NodeID, _ *envelope) bool { return from == 0 && to == 1 }
 	poller.restartWith(poller.fs)
 	r := poller.manager.findReplica(0)
-	s.waitUntil(time.Second, "node 2 has answered", func() bool { return r.hasAnswered(makeMemberID(0, 2)) })
+	s.waitUntil(time.Second, "node 2 has responded", func() bool { return r.recovery.HasResponded(group.MakeMemberID(0, 2)) })
 	s.isDropped = func(_, to topology.NodeID, _ *envelope) bool { return to == 1 }
 	s.waitForCommit(time.Second, 0)
 	s.isDropped = func(from, to topology.NodeID, _ *envelope) bool { return from == 2 || to == 2 }
 	s.nodes[0].restartWith(oldDisk)
-	if s.runFor(3 * time.Second); r.phase != phasePolling {
-		t.Fatalf("phase=%d and target=%v, expected the poll to wait for node 2", r.phase, r.recovery.target)
+	if s.runFor(3 * time.Second); r.recovery.Phase != recovery.PhasePolling {
+		t.Fatalf("phase=%d and target=%v, expected the poll to wait for node 2", r.recovery.Phase, r.recovery.Target)
 	}
 	s.isDropped = nil
 	s.requireSteadyState(5 * time.Second)

@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
 )
 
 // repairMembership takes at most one step toward the placement that selectPlacement returns. A new member joins
@@ -15,23 +14,23 @@ import (
 func (s *supervisor) repairMembership() {
 	r := s.replica
 	current := r.state.membership
-	if current.isJoint() {
+	if current.IsJoint() {
 		s.leaveJointMembership()
 		return
 	}
-	if slices.ContainsFunc(current.Voters, func(id memberID) bool { return r.manager.config.Cluster.GetNode(id.getNode()) == nil }) {
+	if slices.ContainsFunc(current.Voters, func(id group.MemberID) bool { return r.manager.config.Cluster.GetNode(id.GetNode()) == nil }) {
 		return // This node's configuration is out of date, so it cannot tell which hosts are in use.
 	}
-	founding := r.manager.config.Cluster.GetInitialReplicas(r.shard)
-	placement := s.selectPlacement(founding)
-	isPlaced := len(placement) == len(founding)
+	initial := r.manager.config.Cluster.GetInitialReplicas(r.shard)
+	placement := s.selectPlacement(initial)
+	isPlaced := len(placement) == len(initial)
 	for _, node := range placement {
-		member, isMember := current.findMember(node)
-		if current.hasVoter(member) {
+		member, isMember := current.FindMember(node)
+		if current.HasVoter(member) {
 			continue
 		}
 		isPlaced = false
-		if !isMember && s.proposeChange(makeStep(raftpb.ConfChangeAddLearnerNode, makeMemberID(current.Version+1, node))) {
+		if !isMember && s.proposeChange(makeStep(group.MakeLearner, group.MakeMemberID(current.Version+1, node))) {
 			return
 		}
 		if isMember && s.promoteLearner(member, placement) {
@@ -39,13 +38,13 @@ func (s *supervisor) repairMembership() {
 		}
 	}
 	if isPlaced {
-		s.removeSurplusMember(placement, founding)
+		s.removeSurplusMember(placement, initial)
 	}
 }
 
 // promoteLearner reports whether it has taken a step toward making learner a voter.
-func (s *supervisor) promoteLearner(learner memberID, placement []topology.NodeID) bool {
-	r, promotion := s.replica, makeStep(raftpb.ConfChangeAddNode, learner)
+func (s *supervisor) promoteLearner(learner group.MemberID, placement []topology.NodeID) bool {
+	r, promotion := s.replica, makeStep(group.MakeVoter, learner)
 	if progress := s.getFollower(learner); progress.currentTicks == 0 || !progress.isProven {
 		return false
 	}
@@ -54,18 +53,18 @@ func (s *supervisor) promoteLearner(learner memberID, placement []topology.NodeI
 		return s.proposeChange(promotion) // Disk format 1 can hold two voters.
 	}
 	// The voter that is furthest behind leaves, unless the result would have two voters on one host.
-	slices.SortStableFunc(voters, func(left, right memberID) int {
+	slices.SortStableFunc(voters, func(left, right group.MemberID) int {
 		return cmp.Compare(s.getTimeWithoutProgress(right), s.getTimeWithoutProgress(left))
 	})
-	return slices.ContainsFunc(voters, func(voter memberID) bool {
-		return !slices.Contains(placement, voter.getNode()) && s.proposeChange(promotion, makeStep(raftpb.ConfChangeAddLearnerNode, voter))
+	return slices.ContainsFunc(voters, func(voter group.MemberID) bool {
+		return !slices.Contains(placement, voter.GetNode()) && s.proposeChange(promotion, makeStep(group.MakeLearner, voter))
 	})
 }
 
 // advanceJointMembership does not wait for a tick, since until the change ends, a second failure can stop the shard.
 func (s *supervisor) advanceJointMembership() {
 	r := s.replica
-	if !r.state.membership.isJoint() || s.isBlockingProposals() || r.manager.isShuttingDown || r.manager.err != nil {
+	if !r.state.membership.IsJoint() || s.isBlockingProposals() || r.manager.isShuttingDown || r.manager.err != nil {
 		return
 	}
 	if s.reportedVersion != r.state.membership.Version {
@@ -82,8 +81,8 @@ func (s *supervisor) advanceJointMembership() {
 func (s *supervisor) leaveJointMembership() {
 	r := s.replica
 	voters := r.state.membership.Voters
-	isSuccessor := func(id memberID) bool {
-		return s.getFollower(id).currentTicks > 0 && !r.manager.isDrained(id.getNode())
+	isSuccessor := func(id group.MemberID) bool {
+		return s.getFollower(id).currentTicks > 0 && !r.manager.isDrained(id.GetNode())
 	}
 	if !slices.Contains(voters, r.id) && slices.ContainsFunc(voters, isSuccessor) {
 		s.handOver(s.selectSuccessor()) // Otherwise the change would cost an election timeout.
@@ -92,13 +91,13 @@ func (s *supervisor) leaveJointMembership() {
 	}
 }
 
-func (s *supervisor) removeSurplusMember(placement, founding []topology.NodeID) {
+func (s *supervisor) removeSurplusMember(placement, initial []topology.NodeID) {
 	r := s.replica
-	for _, member := range r.state.membership.listMembers() {
-		node, changeType := member.getNode(), raftpb.ConfChangeRemoveNode
-		if r.state.membership.hasVoter(member) {
-			changeType = raftpb.ConfChangeAddLearnerNode // Disk format 1 can hold four voters.
-		} else if slices.Contains(founding, node) && !r.manager.isDrained(node) {
+	for _, member := range r.state.membership.ListMembers() {
+		node, changeType := member.GetNode(), group.RemoveMember
+		if r.state.membership.HasVoter(member) {
+			changeType = group.MakeLearner // Disk format 1 can hold four voters.
+		} else if slices.Contains(initial, node) && !r.manager.isDrained(node) {
 			continue // It stays a learner, so that it needs only the missing suffix when it returns.
 		}
 		if !slices.Contains(placement, node) && s.proposeChange(makeStep(changeType, member)) {
@@ -107,35 +106,34 @@ func (s *supervisor) removeSurplusMember(placement, founding []topology.NodeID) 
 	}
 }
 
-func makeStep(changeType raftpb.ConfChangeType, member memberID) *raftpb.ConfChangeSingle {
-	return &raftpb.ConfChangeSingle{Type: &changeType, NodeId: new(uint64(member))}
+func makeStep(kind group.StepKind, member group.MemberID) group.Step {
+	return group.Step{Kind: kind, Member: member}
 }
 
 // proposeChange proposes the steps if their result is viable. A change of voters enters a joint membership, and
 // a change without steps leaves it.
-func (s *supervisor) proposeChange(steps ...*raftpb.ConfChangeSingle) bool {
+func (s *supervisor) proposeChange(steps ...group.Step) bool {
 	r := s.replica
 	current := r.state.membership
-	change := &raftpb.ConfChangeV2{Changes: steps}
+	change := group.Change{Steps: steps}
 	if !failpoint.IsEnabled("membership_without_runs") {
-		change.Context = appendEncoding(nil, r.runs)
+		change.Runs = r.recovery.Runs
 	}
 	for _, step := range steps {
-		if step.GetType() == raftpb.ConfChangeAddNode || current.hasVoter(memberID(step.GetNodeId())) {
-			change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+		if step.Kind == group.MakeVoter || current.HasVoter(step.Member) {
+			change.EntersJoint = true
 		}
 	}
-	next := current.applyChange(change, position{})
-	if !next.hasQuorum(s.isResponsive) || (next.isJoint() && s.hasMajorityOnOneHost(next.Voters)) || r.raft.ProposeConfChange(change) != nil {
+	next := current.ApplyChange(change, group.Position{})
+	if !next.HasQuorum(s.isResponsive) || (next.IsJoint() && s.hasMajorityOnOneHost(next.Voters)) || r.raft.ProposeChange(change) != nil {
 		return false
 	}
-	r.drainReady()
 	s.findPendingChange()
 	return true
 }
 
-func (s *supervisor) hasMajorityOnOneHost(voters []memberID) bool {
-	nodes := listNodes(voters)
+func (s *supervisor) hasMajorityOnOneHost(voters []group.MemberID) bool {
+	nodes := group.ListNodes(voters)
 	return !failpoint.IsEnabled("voters_share_a_host") &&
 		slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return 2*s.replica.manager.countOnHost(nodes, node) > len(nodes) })
 }

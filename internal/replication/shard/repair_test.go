@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -17,7 +17,7 @@ func (s *testSite) waitForVoters(timeout time.Duration, expected ...topology.Nod
 	s.t.Helper()
 	s.waitUntil(timeout, fmt.Sprint("shard 0 has voters=", expected), func() bool {
 		leader := s.findLeader(0)
-		return leader != nil && slices.Equal(listNodes(leader.manager.findReplica(0).state.membership.listVoters()), expected)
+		return leader != nil && slices.Equal(group.ListNodes(leader.manager.findReplica(0).state.membership.ListVoters()), expected)
 	})
 }
 
@@ -34,7 +34,7 @@ func TestLongPauseIsReplacedAndRestored(t *testing.T) {
 // waitForJointMembership takes small steps, because that membership lasts for one commit.
 func (s *testSite) waitForJointMembership() {
 	s.t.Helper()
-	for deadline := s.now + 2*time.Second; !s.nodes[0].manager.findReplica(0).state.membership.isJoint(); s.runFor(10 * time.Microsecond) {
+	for deadline := s.now + 2*time.Second; !s.nodes[0].manager.findReplica(0).state.membership.IsJoint(); s.runFor(10 * time.Microsecond) {
 		if s.now > deadline {
 			s.t.Fatalf("shard 0 has no joint membership\n%s", s.describe())
 		}
@@ -58,7 +58,7 @@ func TestLeaderThatCommitsNothingIsReported(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	// Heartbeats still pass, and keep node 0 in its role.
 	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool {
-		return sent.Raft != nil && sent.Raft.Type == raftpb.MsgApp
+		return sent.Raft != nil && sent.Raft.Type == raftnode.Append
 	}
 	s.runFor(stallTimeout + time.Second)
 	if status := s.nodes[0].manager.GetStatus()[0]; status.Role != RoleLeader || !status.IsStalled || status.Problem == "" {
@@ -99,8 +99,8 @@ func TestElectionUsesAChangeThatOnlyTheFormerVoterKnowsToBeCommitted(t *testing.
 	s.waitForJointMembership()
 	first := s.nodes[0].manager.findReplica(0)
 	s.isDropped = func(from, to topology.NodeID, sent *envelope) bool {
-		isFormerVotersVote := from == 2 && sent.Raft != nil && sent.Raft.Type == raftpb.MsgVoteResp
-		return !first.state.membership.isJoint() && ((from == 0 && to != 2) || isFormerVotersVote)
+		isFormerVotersVote := from == 2 && sent.Raft != nil && sent.Raft.Type == raftnode.VoteResponse
+		return !first.state.membership.IsJoint() && ((from == 0 && to != 2) || isFormerVotersVote)
 	}
 	s.waitUntil(time.Second, "node 2 knows that it is no voter", func() bool { return s.nodes[2].manager.GetStatus()[0].Role == RoleLearner })
 	s.nodes[0].crash()
@@ -122,7 +122,7 @@ func TestDrainMovesReplicasToAnAddedNode(t *testing.T) {
 	s.waitForVoters(3*time.Second, 1, 2, 4)
 	s.waitUntil(2*time.Second, "node 0 has no replicas", func() bool { return len(s.nodes[0].manager.GetStatus()) == 0 })
 
-	// Neither node can tell from an empty disk that the founding membership is stale.
+	// Neither node can tell from an empty disk that the initial membership is stale.
 	for _, index := range []int{0, 4} {
 		s.nodes[index].restartWith(disk.NewMemoryFS())
 		s.runFor(2 * time.Second)
@@ -137,23 +137,22 @@ func TestDrainMovesReplicasToAnAddedNode(t *testing.T) {
 
 	s.setDrained(0, false)
 	s.requireSteadyState(5 * time.Second)
-	if id := s.nodes[0].manager.findReplica(0).id; id.getGeneration() == 0 {
+	if id := s.nodes[0].manager.findReplica(0).id; id.GetGeneration() == 0 {
 		t.Errorf("member id=%#x was reused", id)
 	}
 }
 
 func TestInvalidMembershipChangesHaveNoEffect(t *testing.T) {
-	only := makeMemberID(0, 0)
-	current := membership{Voters: []memberID{only}}
-	for _, steps := range [][]*raftpb.ConfChangeSingle{
-		{makeStep(raftpb.ConfChangeRemoveNode, only)},
-		{makeStep(raftpb.ConfChangeAddNode, 0)},
-		{makeStep(raftpb.ConfChangeUpdateNode, only)},
-		{makeStep(raftpb.ConfChangeAddNode, only+1), makeStep(raftpb.ConfChangeAddNode, only+2)},
+	only := group.MakeMemberID(0, 0)
+	current := group.Membership{Voters: []group.MemberID{only}}
+	for _, steps := range [][]group.Step{
+		{makeStep(group.RemoveMember, only)},
+		{makeStep(group.MakeVoter, 0)},
+		{makeStep(group.MakeVoter, only+1), makeStep(group.MakeVoter, only+2)},
 		nil,
 	} {
-		change := &raftpb.ConfChangeV2{Changes: steps}
-		if next := current.applyChange(change, position{}); next.Version != current.Version {
+		change := group.Change{Steps: steps}
+		if next := current.ApplyChange(change, group.Position{}); next.Version != current.Version {
 			t.Errorf("change=%v produced membership=%+v", change, next)
 		}
 	}
@@ -166,7 +165,7 @@ func TestStaleHeartbeatsDoNotMultiplyTheCatchUp(t *testing.T) {
 	maxCopyCount, copyCounts := 0, map[uint64]int{}
 	s.isDropped = func(_, to topology.NodeID, sent *envelope) bool {
 		// The new leader of shard 2 probes its predecessor with entries or a snapshot offer.
-		if message := sent.Raft; to == 2 && sent.Shard == 2 && message != nil && (len(message.Entries) > 0 || message.Type == raftpb.MsgSnap) {
+		if message := sent.Raft; to == 2 && sent.Shard == 2 && message != nil && (len(message.Entries) > 0 || message.Type == raftnode.SnapshotOffer) {
 			copyCounts[message.Index]++
 			maxCopyCount = max(maxCopyCount, copyCounts[message.Index])
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 )
 
@@ -67,16 +68,16 @@ func (m *ReplicaManager) checkRecoveryIsListed(shard topology.ShardID, recoveryN
 // StopRetiredReplicas stops the replicas that a peer's configuration has retired, although this node's has not.
 func (m *ReplicaManager) StopRetiredReplicas(retirements []protocol.Retirement) {
 	for _, retirement := range retirements {
-		if r := m.findReplica(retirement.Shard); r != nil && r.phase <= phaseActive && r.recoveryNumber < retirement.RecoveryNumber {
-			r.recovery.isSuperseded = true
+		if r := m.findReplica(retirement.Shard); r != nil && r.recovery.Phase <= recovery.PhaseActive && r.recoveryNumber < retirement.RecoveryNumber {
+			r.recovery.IsSuperseded = true
 			r.stopAsDiverged(fmt.Sprintf("recovery=%d has retired this replica; copy the current configuration to this host, or stop the node if it was replaced", retirement.RecoveryNumber))
 		}
 	}
 }
 
 func (r *replica) beginRetirement() {
-	r.stopRaft()
-	r.phase, r.watermark, r.deferred, r.download = phaseRetiring, watermark{}, nil, nil
+	r.raft.Stop()
+	r.recovery.Phase, r.watermark, r.deferred, r.download = recovery.PhaseRetiring, watermark{}, nil, nil
 	r.clearMark()
 }
 

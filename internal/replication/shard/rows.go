@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
@@ -62,7 +63,7 @@ func (m *ReplicaManager) CloneCommittedRows(shard topology.ShardID) *rowtable.Ta
 // RangeRowTables yields the committed rows of each replica. The caller must neither modify nor keep them.
 func (m *ReplicaManager) RangeRowTables(yield func(topology.ShardID, *rowtable.Table) bool) {
 	for _, r := range m.replicas {
-		if r.phase <= phaseActive && !yield(r.shard, r.state.rows.Table) {
+		if r.recovery.Phase <= recovery.PhaseActive && !yield(r.shard, r.state.rows.Table) {
 			return
 		}
 	}

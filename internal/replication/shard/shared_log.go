@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/storage/wal"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 
 // sharedLog is the node's WAL. Offsets count the record bytes appended since the ReplicaManager was created.
 type sharedLog struct {
-	wal                  *storage.WAL
+	wal                  *wal.WAL
 	appendedOffset       int
 	flushedOffset        int
 	durableOffset        int
@@ -104,7 +104,7 @@ func (m *ReplicaManager) measureFlush() {
 	if m.log.hasProgressed {
 		duration := m.clock - m.log.progressTime
 		m.log.flushDuration, m.log.sustainedFlushDuration = duration, min(duration, m.log.flushDuration)
-		m.log.pacer.recordLatency(duration / storage.WritesPerFlush)
+		m.log.pacer.recordLatency(duration / wal.WritesPerFlush)
 		m.log.progressTime, m.log.hasProgressed = m.clock, false
 	}
 }
@@ -122,12 +122,13 @@ func (l *sharedLog) appendRecord(record *logRecord) int {
 }
 
 // writeLogRecord appends the replica's hard state and entries to the WAL.
-func (r *replica) writeLogRecord(entries []*raftpb.Entry) {
+func (r *replica) writeLogRecord(entries []raftnode.Entry) {
 	r.sequence++
-	record := logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.hardState, Entries: encodeEntries(entries)}
+	record := logRecord{Epoch: r.epoch, Sequence: r.sequence, HardState: r.raft.GetHardState(), Entries: entries}
 	if r.hasUnsavedMembers {
-		record.Runs, record.Newest, r.hasUnsavedMembers = r.runs, &r.newest, false
-		record.IsUnwitnessed, record.WitnessedNodeCount, record.DiskRunID = r.recovery.isUnwitnessed, r.recovery.witnessedNodeCount, r.recovery.diskRunID
+		record.Runs, record.Newest, r.hasUnsavedMembers = r.recovery.Runs, &r.recovery.Newest, false
+		record.IsUnwitnessed, record.WitnessedNodeCount, record.DiskRunID = r.recovery.IsUnwitnessed, r.recovery.WitnessedNodeCount, r.recovery.DiskRunID
+		record.HasJoinedCreation = r.recovery.HasJoinedCreation
 	}
 	r.writtenOffset = r.manager.log.appendRecord(&record)
 	r.deferWatermark()
@@ -139,7 +140,8 @@ func (r *replica) isLogDurable() bool { return r.writtenOffset <= r.manager.log.
 // to offset.
 type deferredOutput struct {
 	offset    int
-	message   *raftpb.Message
+	to        group.MemberID
+	message   *raftMessage
 	envelope  *envelope
 	watermark watermark
 }
@@ -159,13 +161,13 @@ func (r *replica) releaseDurableOutputs() {
 			r.sendEnvelope(output.envelope)
 		case output.message == nil:
 			r.storeWatermark(output.watermark)
-		case memberID(output.message.GetTo()) != r.id:
-			r.sendRaftMessage(output.message)
+		case output.to != r.id:
+			r.sendRaftMessage(output.to, output.message)
 			r.recordSentMessage(output.message)
-		case r.supervisor != nil && output.message.GetType() == raftpb.MsgAppResp:
+		case r.supervisor != nil && output.message.Type == raftnode.AppendResponse:
 			r.supervisor.acknowledgeOwnWrite(output.message)
 		default:
-			r.stepRaft(output.message)
+			r.stepRaft(r.id, output.message)
 		}
 	}
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
@@ -52,18 +54,18 @@ type event struct {
 
 // testNode is one machine. Its process is running if manager is not nil.
 type testNode struct {
-	site         *testSite
-	id           topology.NodeID
-	fs           *disk.MemoryFS
-	births       map[string]int64 // If it is not nil, fs has birth times. See timedFS.
-	watermarks   MemoryWatermarks
-	manager      *ReplicaManager
-	maxDiskDelay time.Duration
-	crashCount   int
-	isPaused     bool
-	backlog      []func() // Events that arrived during a pause.
-	timerAt      time.Duration
-	writers      []*writer
+	site                       *testSite
+	id                         topology.NodeID
+	fs                         *disk.MemoryFS
+	births                     map[string]int64 // If it is not nil, fs has birth times. See timedFS.
+	watermarks                 MemoryWatermarks
+	manager                    *ReplicaManager
+	minDiskDelay, maxDiskDelay time.Duration
+	crashCount                 int
+	isPaused                   bool
+	backlog                    []func() // Events that arrived during a pause.
+	timerAt                    time.Duration
+	writers                    []*writer
 	// err is the error that last stopped the process. It fails the test unless mayFail is set.
 	err     error
 	mayFail bool
@@ -375,7 +377,7 @@ func (n *testNode) Submit(work func() error, done func(error)) {
 	s, crashCount := n.site, n.crashCount
 	s.schedule(0, func() { // Work that NewReplicaManager submits belongs to the manager that it returns.
 		manager := n.manager
-		s.schedule(s.drawDelay(n.maxDiskDelay), func() {
+		s.schedule(n.minDiskDelay+s.drawDelay(n.maxDiskDelay-n.minDiskDelay), func() {
 			if manager != nil && n.crashCount == crashCount {
 				err := work()
 				s.schedule(s.drawDelay(100*time.Microsecond), func() { n.runOnLoop(manager, func() { done(err) }) })
@@ -406,29 +408,29 @@ func (s *testSite) waitForCommit(timeout time.Duration, shard topology.ShardID) 
 	})
 }
 
-func (s *testSite) hasFoundingPlacement(shard topology.ShardID) bool {
-	founding := slices.Sorted(slices.Values(s.cluster.GetInitialReplicas(shard)))
+func (s *testSite) hasInitialPlacement(shard topology.ShardID) bool {
+	initial := slices.Sorted(slices.Values(s.cluster.GetInitialReplicas(shard)))
 	for _, node := range s.nodes {
 		if node.manager == nil {
 			return false
 		}
-		if !slices.Contains(founding, node.id) {
+		if !slices.Contains(initial, node.id) {
 			continue
 		}
 		r := node.manager.findReplica(shard)
-		if r == nil || r.phase != phaseActive || len(r.state.membership.Learners) > 0 || !slices.Equal(listNodes(r.state.membership.Voters), founding) {
+		if r == nil || r.recovery.Phase != recovery.PhaseActive || len(r.state.membership.Learners) > 0 || !slices.Equal(group.ListNodes(r.state.membership.Voters), initial) {
 			return false
 		}
 	}
 	return s.findLeader(shard) == s.nodes[s.cluster.GetPreferredLeader(shard)]
 }
 
-// requireSteadyState waits until every shard has its founding voters and its preferred leader, and commits.
+// requireSteadyState waits until every shard has its initial voters and its preferred leader, and commits.
 // It then checks that the replicas are identical and that other nodes hold no records of the shard.
 func (s *testSite) requireSteadyState(timeout time.Duration) {
 	s.t.Helper()
-	s.waitUntil(timeout, "the founding placement is restored", func() bool {
-		return !slices.ContainsFunc(s.cluster.ListShards(), func(shard topology.ShardID) bool { return !s.hasFoundingPlacement(shard) })
+	s.waitUntil(timeout, "the initial placement is restored", func() bool {
+		return !slices.ContainsFunc(s.cluster.ListShards(), func(shard topology.ShardID) bool { return !s.hasInitialPlacement(shard) })
 	})
 	for _, shard := range s.cluster.ListShards() {
 		s.waitForCommit(2*time.Second, shard)
@@ -440,7 +442,7 @@ func (s *testSite) requireSteadyState(timeout time.Duration) {
 	})
 	for _, node := range s.nodes {
 		for _, r := range node.manager.replicas {
-			if r.phase == phaseActive {
+			if r.recovery.Phase == recovery.PhaseActive {
 				s.model.getShard(r.shard).checkRecords(r.state.records.Get, ^uint64(0), 0)
 			}
 		}
@@ -449,7 +451,7 @@ func (s *testSite) requireSteadyState(timeout time.Duration) {
 }
 
 func (s *testSite) hasConverged(shard topology.ShardID) bool {
-	last := s.nodes[s.cluster.GetPreferredLeader(shard)].manager.findReplica(shard).log.getLast()
+	last := s.nodes[s.cluster.GetPreferredLeader(shard)].manager.findReplica(shard).raft.GetLast()
 	for _, node := range s.nodes {
 		names, _ := node.fs.List()
 		if slices.Contains(s.cluster.GetInitialReplicas(shard), node.id) {

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
 )
 
 // A node cannot tell its own slowness from that of its peers. So each leader tells its followers their latency, and a node
@@ -71,12 +71,12 @@ func (r *replica) describeHealth() *nodeHealth {
 // measureLatencies must run after each append and each acknowledgement, before the clock advances.
 func (s *supervisor) measureLatencies() {
 	r := s.replica
-	lastIndex, ownIndex := r.log.getLast().Index, s.durableIndex
+	lastIndex, ownIndex := r.raft.GetLast().Index, s.durableIndex
 	if r.state.records.IsBacklogged() {
 		ownIndex = r.state.applied.Index
 	}
 	s.ownWrites.recordProgress(r.manager.clock, ownIndex, lastIndex)
-	s.commits.recordProgress(r.manager.clock, min(r.hardState.Commit, ownIndex), lastIndex)
+	s.commits.recordProgress(r.manager.clock, min(r.raft.GetCommit(), ownIndex), lastIndex)
 	for _, member := range s.followerList {
 		member.writes.recordProgress(r.manager.clock, member.match, lastIndex)
 	}
@@ -133,7 +133,7 @@ func (s *supervisor) isFitToLead(candidate *follower) bool {
 }
 
 // selectFasterSuccessor returns the much faster successor that leads the fewest shards, or 0.
-func (s *supervisor) selectFasterSuccessor() (selected memberID) {
+func (s *supervisor) selectFasterSuccessor() (selected group.MemberID) {
 	for _, id := range s.listSuccessors() {
 		candidate := s.getFollower(id)
 		if s.shouldYieldTo(candidate) && (selected == 0 || candidate.health.LeadershipCount < s.getFollower(selected).health.LeadershipCount) {
@@ -144,16 +144,16 @@ func (s *supervisor) selectFasterSuccessor() (selected memberID) {
 }
 
 // yieldLeadership does not wait for the batches in flight, as the library's transfer would. Their calls are repeated.
-func (s *supervisor) yieldLeadership(successor memberID) {
+func (s *supervisor) yieldLeadership(successor group.MemberID) {
 	r := s.replica
 	if s.handOver(successor) {
 		failpoint.Count("slow_leader_yields")
 		s.startYieldBackoff()
-		r.logger.Warn("yielding leadership because this node is slow", "to", r.manager.getName(successor.getNode()),
+		r.logger.Warn("yielding leadership because this node is slow", "to", r.manager.getName(successor.GetNode()),
 			"latency", s.getOwnMedianLatency(), "own_write_latency", max(s.ownWrites.summary.Median, s.ownWrites.currentWait),
 			"successor_latency", s.getFollower(successor).health.Latency.UpperQuartile, "backoff", r.returnBackoff.duration)
 	}
 	if s.handOverTarget == successor {
-		r.sendEnvelope(&envelope{To: successor, Raft: &raftMessage{Type: raftpb.MsgTimeoutNow, Term: r.hardState.Term}})
+		r.sendEnvelope(&envelope{To: successor, Raft: &raftMessage{Type: raftnode.TimeoutNow, Term: r.raft.GetTerm()}})
 	}
 }

@@ -6,8 +6,9 @@ import (
 	"math"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
@@ -25,7 +26,7 @@ const (
 	chunkPauseFactor  = 4
 	maxChunkPause     = 2 * tickInterval
 	// maxUnsyncedChunks bounds the fetched records that are not yet durable, so that the sync before
-	// the install is short and does not delay the WAL.
+	// the install is short and does not delay the WAL. An urgent transfer has no such bound.
 	maxUnsyncedChunks = 8
 )
 
@@ -39,14 +40,15 @@ const (
 // The record log is append-only and identical on all replicas, so fetched records stay valid if the
 // leader changes or the transfer is abandoned.
 type download struct {
-	leader     memberID
+	leader     group.MemberID
 	leaderTerm uint64
 	// requestedAt and nextRequestAt are ReplicaManager.clock values.
 	requestedAt, nextRequestAt time.Duration
 	// missingBytes is how far the record log was behind the leader's at the last pause.
 	missingBytes int64
 	isChunkSmall bool
-	sizeShift    uint8
+	sizeShift    int8
+	isUrgent     bool // According to the last chunk.
 
 	isNearEnd  bool
 	imageIndex uint64
@@ -66,9 +68,9 @@ type decodedImage struct {
 	recordChecksum uint32
 }
 
-func (r *replica) acceptSnapshotOffer(leader memberID, term uint64) {
+func (r *replica) acceptSnapshotOffer(leader group.MemberID, term uint64) {
 	if r.download == nil {
-		r.logger.Info("fetching a snapshot", "from", r.manager.getName(leader.getNode()), "last", r.log.getLast().Index)
+		r.logger.Info("fetching a snapshot", "from", r.manager.getName(leader.GetNode()), "last", r.raft.GetLast().Index)
 		r.download = &download{leader: leader, leaderTerm: term}
 	} else if r.download.leaderTerm != term { // A chunk that was too large may have caused the election.
 		r.download = &download{leader: leader, leaderTerm: term, sizeShift: r.download.sizeShift}
@@ -88,7 +90,7 @@ func (r *replica) advanceDownload() {
 		r.requestChunk(&chunkRequest{Offset: math.MaxInt64})
 	case d.nextRequestAt == d.requestedAt+chunkTimeout && r.election.lastContact < d.nextRequestAt:
 		// Only a later message of the leader shows that the chunk is lost. Repeats would congest a slow link.
-	case records.IsBacklogged() || d.unsyncedChunks >= maxUnsyncedChunks:
+	case records.IsBacklogged() || (d.unsyncedChunks >= maxUnsyncedChunks && !d.isUrgent):
 	case d.isNearEnd && d.image == nil:
 		r.requestChunk(&chunkRequest{IsImage: true, ImageIndex: d.imageIndex, Offset: d.rowCount})
 	default:
@@ -106,11 +108,16 @@ func (r *replica) requestChunk(request *chunkRequest) {
 }
 
 // adaptChunkSize follows the arrival of a chunk. It aims at a latency just below chunkTimeout.
-func (d *download) adaptChunkSize(now time.Duration) {
-	latency := now - d.requestedAt
-	if latency < chunkTimeout/2 && d.sizeShift > 0 {
+func (r *replica) adaptChunkSize(received *chunk) {
+	d, minSizeShift := r.download, int8(0)
+	if d.isUrgent = received.IsUrgent; d.isUrgent {
+		minSizeShift = getMinSizeShift(r.manager.config.Tuning.ChunkBytes)
+	}
+	latency := r.manager.clock - d.requestedAt
+	if latency < chunkTimeout/2 {
 		d.sizeShift--
 	}
+	d.sizeShift = max(d.sizeShift, minSizeShift)
 	for ; latency >= chunkTimeout && d.sizeShift < maxSizeShift; latency /= 2 {
 		d.sizeShift++
 	}
@@ -143,7 +150,7 @@ func (r *replica) receiveRecordChunk(received *chunk) error {
 	} else if err != nil {
 		return err
 	}
-	d.adaptChunkSize(r.manager.clock)
+	r.adaptChunkSize(received)
 	missingBytes, chunkBytes := received.TotalSize-records.GetLength(), int64(r.manager.config.Tuning.ChunkBytes)
 	if received.IsUrgent {
 		d.nextRequestAt = 0
@@ -179,7 +186,7 @@ func (r *replica) syncDownload(d *download) {
 	chunkCount := d.unsyncedChunks
 	r.state.records.Sync(func(err error) {
 		// The store of a retired replica may have been closed under the sync.
-		if r.phase < phaseRetiring && !r.manager.setError(r.manager.wrapShardError(r.shard, err)) {
+		if r.recovery.Phase < recovery.PhaseRetiring && !r.manager.setError(r.manager.wrapShardError(r.shard, err)) {
 			d.isSyncing = false
 			d.unsyncedChunks -= chunkCount
 			r.syncDownload(d)
@@ -200,7 +207,7 @@ func (r *replica) receiveImageChunk(received *chunk) {
 		r.dropMalformedImage(err)
 		return
 	}
-	d.adaptChunkSize(r.manager.clock)
+	r.adaptChunkSize(received)
 	d.imageParts = append(d.imageParts, part)
 	if d.rowCount += rowCount; d.rowCount < received.TotalSize {
 		d.nextRequestAt = 0
@@ -233,8 +240,8 @@ func decodeImagePart(data []byte, leaderTerm uint64) (part *image, rowCount int6
 	if _, err := part.UnmarshalMsg(data); err != nil {
 		return nil, 0, err
 	}
-	if !part.Membership.isValid() || part.DigestedBytes < 0 || part.RecordLength < part.DigestedBytes ||
-		part.Applied.Term == 0 || part.Applied.Term > leaderTerm || part.Applied.Index > maxCounter {
+	if !part.Membership.IsValid() || part.DigestedBytes < 0 || part.RecordLength < part.DigestedBytes ||
+		part.Applied.Term == 0 || part.Applied.Term > leaderTerm || part.Applied.Index > group.MaxCounter {
 		return nil, 0, fmt.Errorf("applied=%+v, recordLength=%d, digestedBytes=%d or membership=%+v is invalid in leaderTerm=%d",
 			part.Applied, part.RecordLength, part.DigestedBytes, part.Membership, leaderTerm)
 	}
@@ -258,7 +265,7 @@ func joinImageParts(parts []*image, rankRow rowtable.RankFunc) (*decodedImage, e
 func (r *replica) installImage() error {
 	d := r.download
 	restored := d.image.state
-	if r.hasPosition(restored.applied) {
+	if r.raft.HasPosition(restored.applied) {
 		r.download = nil // The leader repeats its offer if a snapshot is still needed.
 		return nil
 	}
@@ -276,24 +283,23 @@ func (r *replica) installImage() error {
 	saved := r.captureCheckpoint(applied, nil)
 	saved.Log.HardState.Commit = restored.applied.Index
 	r.writeCheckpoint(saved, rows, func() {
-		if r.phase > phaseActive {
+		if r.recovery.Phase > recovery.PhaseActive {
 			return
 		}
 		r.logger.Info("installed a snapshot", "index", restored.applied.Index)
 		r.manager.counters.SnapshotsInstalled++
-		r.state, r.log, r.download = restored, entryLog{compacted: restored.applied}, nil
-		r.hardState.Commit = restored.applied.Index
+		r.state, r.download = restored, nil
+		r.raft.InstallSnapshot(restored.applied)
 		r.learnMembership(restored.membership)
 		r.readIncarnation()
 		r.writeLogRecord(nil) // A disk from before the install must not match the next watermark.
-		if r.phase == phasePolling {
+		if r.recovery.Phase == recovery.PhasePolling {
 			return
 		}
-		r.restartRaft()
 		r.checkCaughtUp()
 		// Acknowledges the image without waiting for the next offer.
-		repeatedOffer := raftMessage{Type: raftpb.MsgApp, Term: d.leaderTerm, Index: restored.applied.Index, LogTerm: restored.applied.Term}
-		r.stepRaft(repeatedOffer.decode(d.leader, r.id))
+		repeatedOffer := raftMessage{Type: raftnode.Append, Term: d.leaderTerm, Index: restored.applied.Index, LogTerm: restored.applied.Term}
+		r.stepRaft(d.leader, &repeatedOffer)
 	})
 	return nil
 }

@@ -2,8 +2,10 @@ package shard
 
 import (
 	"errors"
+	"math/bits"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
@@ -15,6 +17,12 @@ const retainedRowsFactor = 4
 
 // urgentChunkFactor enlarges the chunks for a follower without which the shard commits nothing.
 const urgentChunkFactor = 4
+
+// getMinSizeShift returns the shift that takes chunkBytes up to defaultChunkBytes. One chunk travels per round trip, so
+// a lower limit would bound the rate of an urgent transfer below that of the link.
+func getMinSizeShift(chunkBytes int) int8 {
+	return -int8(bits.Len(uint(defaultChunkBytes / chunkBytes / 2)))
+}
 
 // getMaxRetainedLogSize bounds the log that is kept for a follower that is catching up. The bound grows with the rows,
 // like the duration of a snapshot transfer, which is wasted if the entries of that time are gone.
@@ -36,18 +44,18 @@ func (s *supervisor) expireUpload() {
 	}
 }
 
-func (s *supervisor) serveChunk(to memberID, request *chunkRequest) error {
-	if request.Offset < 0 || !s.replica.state.membership.hasMember(to) {
+func (s *supervisor) serveChunk(to group.MemberID, request *chunkRequest) error {
+	if request.Offset < 0 || !s.replica.state.membership.HasMember(to) {
 		return nil
 	}
-	chunkBytes, isUrgent := s.replica.manager.config.Tuning.ChunkBytes, !s.replica.state.membership.hasQuorum(s.canAcknowledge)
+	chunkBytes, isUrgent := s.replica.manager.config.Tuning.ChunkBytes, !s.replica.state.membership.HasQuorum(s.canAcknowledge)
 	if isUrgent {
-		chunkBytes *= urgentChunkFactor
+		chunkBytes = urgentChunkFactor * chunkBytes << -max(min(request.SizeShift, 0), getMinSizeShift(chunkBytes))
 	}
 	if request.IsImage || request.IsSmall { // Rows cost more to encode than records do to read.
 		chunkBytes /= smallChunkDivisor
 	}
-	chunkBytes = max(1, chunkBytes>>request.SizeShift, s.replica.manager.config.Tuning.ChunkBytes*urgentChunkFactor>>maxSizeShift)
+	chunkBytes = max(1, chunkBytes>>max(request.SizeShift, 0), s.replica.manager.config.Tuning.ChunkBytes*urgentChunkFactor>>maxSizeShift)
 	sendChunk := func(response *chunk) {
 		if s.upload != nil {
 			s.upload.deadline = s.replica.manager.clock + uploadTimeout
@@ -67,8 +75,8 @@ func (s *supervisor) serveChunk(to memberID, request *chunkRequest) error {
 }
 
 // canAcknowledge reports whether a member is responsive and needs no snapshot.
-func (s *supervisor) canAcknowledge(id memberID) bool {
-	return id == s.replica.id || (s.isResponsive(id) && s.getFollower(id).match >= s.replica.log.compacted.Index)
+func (s *supervisor) canAcknowledge(id group.MemberID) bool {
+	return id == s.replica.id || (s.isResponsive(id) && s.getFollower(id).match >= s.replica.raft.GetCompacted().Index)
 }
 
 func (s *supervisor) readRecordChunk(request *chunkRequest, chunkBytes int, sendChunk func(*chunk)) {
@@ -91,7 +99,7 @@ func (s *supervisor) readRecordChunk(request *chunkRequest, chunkBytes int, send
 func (s *supervisor) readImageChunk(request *chunkRequest, chunkBytes int) (*chunk, error) {
 	r := s.replica
 	// An image that the log no longer continues is finished only for a follower that has begun it.
-	if s.upload == nil || (s.upload.index < r.log.compacted.Index && s.upload.index != request.ImageIndex) {
+	if s.upload == nil || (s.upload.index < r.raft.GetCompacted().Index && s.upload.index != request.ImageIndex) {
 		captured, rows, err := r.state.captureImage()
 		if err != nil {
 			return nil, err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
@@ -40,7 +41,7 @@ func TestLeaderRetainsALogInProportionToItsRows(t *testing.T) {
 	s.waitUntil(5*time.Second, "node 2 has the image", func() bool { return follower.manager.findReplica(0).download.image != nil })
 	imageIndex, fixedLimit := follower.manager.findReplica(0).download.imageIndex, retainedLogFactor*testTuning.LogCacheBytes
 	s.waitUntil(time.Minute, "the entries after the image exceed the fixed limit", func() bool {
-		return leader.manager.findReplica(0).state.applied.Index > imageIndex+uint64(fixedLimit/entryOverhead)
+		return leader.manager.findReplica(0).state.applied.Index > imageIndex+uint64(fixedLimit/raftnode.EntryOverhead)
 	})
 	snapshotCount := follower.manager.GetCounters().SnapshotsInstalled
 	checkpointer.isWriting = false
@@ -61,11 +62,11 @@ func (s *testSite) startBlockedInstall(follower *testNode) *checkpointer {
 	return checkpointer
 }
 
-// startOnlyFollowerBehind leaves the leader of shard 0 with one follower, which has missed the writes of downtime.
-func startOnlyFollowerBehind(t *testing.T, downtime time.Duration) *testSite {
+// startOnlyFollowerBehind leaves the leader of shard 0 with one follower, which needs a snapshot.
+func startOnlyFollowerBehind(t *testing.T) *testSite {
 	s := startTestSite(t, 3, 0)
 	s.nodes[2].kill()
-	s.runFor(downtime)
+	s.runFor(20 * time.Second)
 	s.maxNetworkDelay = 30 * time.Millisecond // Each chunk looks as if it had competed with live traffic.
 	s.nodes[1].kill()
 	s.nodes[2].start()
@@ -73,8 +74,18 @@ func startOnlyFollowerBehind(t *testing.T, downtime time.Duration) *testSite {
 }
 
 func TestSnapshotThatCommitsWaitForIsNotThrottled(t *testing.T) {
-	s := startOnlyFollowerBehind(t, 20*time.Second)
+	s := startOnlyFollowerBehind(t)
+	maxChunkBytes := 0
+	s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool {
+		if sent.Chunk != nil {
+			maxChunkBytes = max(maxChunkBytes, len(sent.Chunk.Data))
+		}
+		return false
+	}
 	t.Logf("commitDelay=%v", s.waitForCommit(2*time.Second, 0))
+	if initialBytes := urgentChunkFactor * testTuning.ChunkBytes; maxChunkBytes <= 2*initialBytes {
+		t.Errorf("maxChunkBytes=%d, expected the chunks to grow from initialBytes=%d", maxChunkBytes, initialBytes)
+	}
 	if s.nodes[2].manager.GetCounters().SnapshotsInstalled == 0 {
 		t.Error("node 2 needed no snapshot")
 	}
@@ -87,7 +98,7 @@ func TestBrieflyStoppedFollowerNeedsNoSnapshot(t *testing.T) {
 	stopped.kill()
 	s.runFor(time.Second)
 	for _, shard := range s.cluster.ListShards() {
-		if size := s.findLeader(shard).manager.findReplica(shard).log.size; size <= 4*testTuning.LogCacheBytes {
+		if size := s.findLeader(shard).manager.findReplica(shard).raft.GetLogSize(); size <= 4*testTuning.LogCacheBytes {
 			t.Errorf("shard=%d has logSize=%d, expected several times the cache", shard, size)
 		}
 	}
@@ -104,11 +115,11 @@ func TestLeaderDropsTheLogOfAFollowerThatStaysDown(t *testing.T) {
 	r := s.nodes[0].manager.findReplica(0)
 	for range 1500 {
 		s.runFor(10 * time.Millisecond)
-		if limit := (retainedLogFactor + 2) * testTuning.LogCacheBytes; r.log.size > limit {
-			t.Fatalf("logSize=%d exceeds limit=%d", r.log.size, limit)
+		if limit := (retainedLogFactor + 2) * testTuning.LogCacheBytes; r.raft.GetLogSize() > limit {
+			t.Fatalf("logSize=%d exceeds limit=%d", r.raft.GetLogSize(), limit)
 		}
 	}
-	if size := r.log.size; size > 2*testTuning.LogCacheBytes {
+	if size := r.raft.GetLogSize(); size > 2*testTuning.LogCacheBytes {
 		t.Errorf("logSize=%d, expected about LogCacheBytes=%d", size, testTuning.LogCacheBytes)
 	}
 }
@@ -117,6 +128,11 @@ func TestLeaderDropsTheLogOfAFollowerThatStaysDown(t *testing.T) {
 func TestKnownBugCommitsWaitForALargeSnapshot(t *testing.T) {
 	longtest.SkipByDefault(t)
 	knownbug.ExpectFailure(t, "timeout=2s while waiting until shard=0 commits", func(t *testing.T) {
-		startOnlyFollowerBehind(t, 2*time.Minute).waitForCommit(2*time.Second, 0)
+		s, leader, follower := newSiteWithOutdatedFollower(t, 32<<10, 256)
+		leader.limitBandwidth(follower.id, 2<<20)
+		s.nodes[1].kill()
+		follower.start()
+		s.runFor(time.Second) // Lets the acknowledgements of node 1 arrive.
+		s.waitForCommit(2*time.Second, 0)
 	})
 }

@@ -20,7 +20,7 @@ func (m *ReplicaManager) ListStalledFollowers() (nodes []topology.NodeID) {
 		}
 		for id, member := range s.followers {
 			if s.isStalled(member) {
-				nodes = append(nodes, id.getNode())
+				nodes = append(nodes, id.GetNode())
 			}
 		}
 	}

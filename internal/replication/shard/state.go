@@ -1,14 +1,15 @@
 package shard
 
 import (
+	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
 // state is the result of applying a replica's committed entries.
 type state struct {
-	applied    position
-	membership membership
+	applied    group.Position
+	membership group.Membership
 	rows       rowTable
 	records    *recordlog.Store
 	// recordLength is the length of the record log as of applied. The store is longer if a snapshot

@@ -5,10 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 // leaderlessTimeout outlasts an ordinary election, so that a failover does not make the surviving nodes unready.
@@ -73,8 +74,8 @@ func (m *ReplicaManager) GetCounters() Counters {
 
 // GetLeader returns the leader that this node's replica of shard follows or is, and its term.
 func (m *ReplicaManager) GetLeader(shard topology.ShardID) (leader topology.NodeID, term uint64, found bool) {
-	if r := m.findReplica(shard); r != nil && r.leader != 0 {
-		return r.leader.getNode(), protocol.MakeTerm(r.recoveryNumber, r.hardState.Term), true
+	if r := m.findReplica(shard); r != nil && r.raft.GetLeader() != 0 {
+		return r.raft.GetLeader().GetNode(), protocol.MakeTerm(r.recoveryNumber, r.raft.GetTerm()), true
 	}
 	return 0, 0, false
 }
@@ -82,7 +83,7 @@ func (m *ReplicaManager) GetLeader(shard topology.ShardID) (leader topology.Node
 // IsHalted reports ReplicaStatus.IsHalted of this node's replica of shard, if it has one.
 func (m *ReplicaManager) IsHalted(shard topology.ShardID) bool {
 	r := m.findReplica(shard)
-	return r != nil && r.needsAnotherDisk()
+	return r != nil && r.recovery.NeedsAnotherDisk()
 }
 
 // GetStatus describes every replica, ordered by shard.
@@ -94,22 +95,22 @@ func (m *ReplicaManager) GetStatus() (statuses []ReplicaStatus) {
 		status := ReplicaStatus{
 			Shard:          r.shard,
 			Role:           r.describeRole(),
-			Term:           r.hardState.Term,
-			Voters:         listNodes(r.newest.Voters),
-			Learners:       listNodes(r.newest.Learners),
-			OutgoingVoters: listNodes(r.newest.Outgoing),
+			Term:           r.raft.GetTerm(),
+			Voters:         group.ListNodes(r.recovery.Newest.Voters),
+			Learners:       group.ListNodes(r.recovery.Newest.Learners),
+			OutgoingVoters: group.ListNodes(r.recovery.Newest.Outgoing),
 			Problem:        r.describeProblem(),
 			CanVouch:       r.checkVouch() == nil,
-			IsHalted:       r.needsAnotherDisk(),
+			IsHalted:       r.recovery.NeedsAnotherDisk(),
 			IsStalled:      m.isDiskStalled() || r.isCommitStalled(),
-			IsProven:       r.isProven,
-			LastTerm:       r.log.getLast().Term,
-			LastIndex:      r.log.getLast().Index,
-			CommitIndex:    r.hardState.Commit,
+			IsProven:       r.recovery.IsProven,
+			LastTerm:       r.raft.GetLast().Term,
+			LastIndex:      r.raft.GetLast().Index,
+			CommitIndex:    r.raft.GetCommit(),
 			AppliedIndex:   r.state.applied.Index,
 		}
-		if pending := r.listPendingMemberships(); len(pending) > 0 && pending[len(pending)-1].Version > r.newest.Version {
-			status.PendingVoters = listNodes(pending[len(pending)-1].Voters)
+		if pending := r.listPendingMemberships(); len(pending) > 0 && pending[len(pending)-1].Version > r.recovery.Newest.Version {
+			status.PendingVoters = group.ListNodes(pending[len(pending)-1].Voters)
 		}
 		if r.supervisor != nil {
 			status.HealthyVoterCount = r.supervisor.countHealthyVoters()
@@ -138,7 +139,7 @@ func (m *ReplicaManager) ListWitnessed() (statuses []protocol.WitnessStatus) {
 // log index that they reflect. A value is valid only during its visit.
 func (m *ReplicaManager) RangeCommittedRows(shard topology.ShardID, visit func(key string, value []byte)) (appliedIndex uint64, found bool) {
 	r := m.findReplica(shard)
-	if r == nil || r.phase > phaseActive {
+	if r == nil || r.recovery.Phase > recovery.PhaseActive {
 		return 0, false
 	}
 	r.state.rows.rangeSorted(visit)
@@ -148,7 +149,7 @@ func (m *ReplicaManager) RangeCommittedRows(shard topology.ShardID, visit func(k
 // RangeAppliedIndexes visits every replica's applied index, ordered by shard, without allocating.
 func (m *ReplicaManager) RangeAppliedIndexes(visit func(shard topology.ShardID, appliedIndex uint64)) {
 	for _, r := range m.replicas {
-		if r.phase <= phaseActive {
+		if r.recovery.Phase <= recovery.PhaseActive {
 			visit(r.shard, r.state.applied.Index)
 		}
 	}
@@ -156,21 +157,21 @@ func (m *ReplicaManager) RangeAppliedIndexes(visit func(shard topology.ShardID, 
 
 // isOutsideGroup also holds for an empty replica that another incarnation has left behind.
 func (r *replica) isOutsideGroup() bool {
-	if r.phase == phasePolling {
-		return r.log.getLast().Index == 0 && !r.newest.hasMember(r.id) && r.hasPolledQuorum(r.hasProof)
+	if r.recovery.Phase == recovery.PhasePolling {
+		return r.raft.GetLast().Index == 0 && !r.recovery.Newest.HasMember(r.id) && r.recovery.HasPolledQuorum(r.recovery.HasProof)
 	}
-	return r.phase == phaseRemoved || (r.phase == phaseRetiring && r.newest.hasRemoved(r.checkpointer.successor))
+	return r.recovery.Phase == recovery.PhaseRemoved || (r.recovery.Phase == recovery.PhaseRetiring && r.recovery.Newest.HasRemoved(r.checkpointer.successor))
 }
 
 func (r *replica) describeRole() string {
 	switch {
-	case r.phase != phaseActive:
+	case r.recovery.Phase != recovery.PhaseActive:
 		return RoleRecovering
-	case r.role == raft.StateLeader:
+	case r.raft.GetRole() == raftnode.Leader:
 		return RoleLeader
-	case r.role != raft.StateFollower:
+	case r.raft.GetRole() != raftnode.Follower:
 		return RoleCandidate
-	case r.state.membership.hasVoter(r.id):
+	case r.state.membership.HasVoter(r.id):
 		return RoleFollower
 	}
 	return RoleLearner
@@ -178,20 +179,20 @@ func (r *replica) describeRole() string {
 
 // countHealthyVoters returns the lower count of a joint membership.
 func (s *supervisor) countHealthyVoters() int {
-	healthyCount := len(s.replica.newest.Voters)
-	for _, voters := range s.replica.newest.listVoterSets() {
-		healthyCount = min(healthyCount, countMatches(voters, s.isHealthyVoter))
+	healthyCount := len(s.replica.recovery.Newest.Voters)
+	for _, voters := range s.replica.recovery.Newest.ListVoterSets() {
+		healthyCount = min(healthyCount, group.CountMatches(voters, s.isHealthyVoter))
 	}
 	return healthyCount
 }
 
 // isHealthyVoter is false while a voter catches up, because operators stop the next node once all are healthy.
-func (s *supervisor) isHealthyVoter(id memberID) bool {
+func (s *supervisor) isHealthyVoter(id group.MemberID) bool {
 	if id == s.replica.id {
 		return true
 	}
 	voter := s.getFollower(id)
-	return voter.isProven && voter.match >= s.replica.log.compacted.Index && s.getTimeWithoutProgress(id) < stallTimeout
+	return voter.isProven && voter.match >= s.replica.raft.GetCompacted().Index && s.getTimeWithoutProgress(id) < stallTimeout
 }
 
 func (r *replica) isCommitStalled() bool {
@@ -199,56 +200,51 @@ func (r *replica) isCommitStalled() bool {
 }
 
 func (r *replica) describeProblem() string {
-	last := r.log.getLast()
+	last := r.raft.GetLast()
 	switch {
-	case r.phase == phaseDiverged:
-		if r.recovery.isSuperseded {
-			return r.recovery.divergence
+	case r.recovery.Phase == recovery.PhaseDiverged:
+		if r.recovery.IsSuperseded {
+			return r.recovery.Divergence
 		}
-		return "diverged: " + r.recovery.divergence + "; keep a copy of the data directory, then start this node with an empty one"
+		return "diverged: " + r.recovery.Divergence + "; keep a copy of the data directory, then start this node with an empty one"
 	case r.manager.isDiskStalled():
 		return fmt.Sprintf("stalled: the disk has completed no write for timeout=%v", stallTimeout)
-	case r.phase == phaseRetiring:
+	case r.recovery.Phase == recovery.PhaseRetiring:
 		return "creating an empty replica"
 	case r.isCommitStalled():
 		return fmt.Sprintf("stalled: this leader has committed nothing for timeout=%v; check its followers", stallTimeout)
-	case r.isHalted():
-		return r.describeHalt()
-	case r.phase == phasePolling || r.checkVouch() == nil:
-		return r.describeWait()
+	case r.recovery.IsHalted():
+		return r.recovery.DescribeHalt()
+	case r.recovery.Phase == recovery.PhasePolling || r.checkVouch() == nil:
+		return r.recovery.DescribeWait()
 	case r.download != nil:
 		return fmt.Sprintf("fetching a snapshot: record_bytes=%d so far", r.state.records.GetLength())
-	case r.phase == phaseCatchingUp:
-		target := commitPoint{position: r.recovery.target}.extendTo(r.committed)
+	case r.recovery.Phase == recovery.PhaseCatchingUp:
+		target := recovery.CommitPoint{Position: r.recovery.Target}.ExtendTo(r.recovery.Committed)
 		return fmt.Sprintf("waiting for a leader to extend this log from term=%d index=%d to term=%d index=%d",
 			last.Term, last.Index, target.Term, target.Index)
 	case r.watermark.Member == 0 || r.hasSavedMark():
 		return "syncing the recovered log"
-	case !r.state.membership.hasVoter(r.id):
+	case r.recovery.IsAwaitingInitialVoters() && r.raft.GetLeader() == 0:
+		return fmt.Sprintf("waiting for voters=%v to create the shard; start them", r.manager.listNames(group.ListNodes(r.recovery.ListUnjoinedVoters())))
+	case !r.state.membership.HasVoter(r.id):
 		return "waiting to be promoted to a voter"
-	case r.newest.isJoint() && r.leader == 0 && r.manager.clock-r.election.leaderChangedAt >= leaderlessTimeout:
+	case r.recovery.Newest.IsJoint() && r.raft.GetLeader() == 0 && r.manager.clock-r.election.leaderChangedAt >= leaderlessTimeout:
 		return fmt.Sprintf("no leader: a voter is being replaced, so most of voters=%v and most of former voters=%v must run and reach each other",
-			r.manager.listNames(listNodes(r.newest.Voters)), r.manager.listNames(listNodes(r.newest.Outgoing)))
-	case r.newest.isJoint() && !slices.Contains(r.newest.Outgoing, r.id) && r.role != raft.StateLeader:
+			r.manager.listNames(group.ListNodes(r.recovery.Newest.Voters)), r.manager.listNames(group.ListNodes(r.recovery.Newest.Outgoing)))
+	case r.recovery.Newest.IsJoint() && !slices.Contains(r.recovery.Newest.Outgoing, r.id) && r.raft.GetRole() != raftnode.Leader:
 		return fmt.Sprintf("waiting for most of witnesses=%v to save this promotion; until then the shard also needs two of voters=%v",
-			r.manager.listNames(r.selectIndependentWitnesses(r.newest.Outgoing).listAll()), r.manager.listNames(listNodes(r.newest.Outgoing)))
-	case r.leader == 0 && r.manager.clock-r.election.leaderChangedAt >= leaderlessTimeout:
-		return fmt.Sprintf("no leader: most of voters=%v must run and reach each other", r.manager.listNames(listNodes(r.newest.Voters)))
+			r.manager.listNames(r.recovery.SelectIndependentWitnesses(r.recovery.Newest.Outgoing).ListAll()), r.manager.listNames(group.ListNodes(r.recovery.Newest.Outgoing)))
+	case r.raft.GetLeader() == 0 && r.manager.clock-r.election.leaderChangedAt >= leaderlessTimeout:
+		return fmt.Sprintf("no leader: most of voters=%v must run and reach each other", r.manager.listNames(group.ListNodes(r.recovery.Newest.Voters)))
 	}
 	return ""
 }
 
-// getName falls back to the id of a node that this node's configuration does not list yet.
 func (m *ReplicaManager) getName(id topology.NodeID) string {
-	if node := m.config.Cluster.GetNode(id); node != nil {
-		return node.Name
-	}
-	return fmt.Sprint(id)
+	return group.GetNodeName(m.config.Cluster, id)
 }
 
-func (m *ReplicaManager) listNames(nodes []topology.NodeID) (names []string) {
-	for _, node := range nodes {
-		names = append(names, m.getName(node))
-	}
-	return names
+func (m *ReplicaManager) listNames(nodes []topology.NodeID) []string {
+	return group.ListNodeNames(m.config.Cluster, nodes)
 }

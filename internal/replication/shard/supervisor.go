@@ -5,12 +5,12 @@ import (
 	"math"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
 )
 
-// responsiveTimeout is the silence after which a leader no longer counts on a follower.
+// responsiveTimeout is the time without a response after which a leader no longer counts on a follower.
 const responsiveTimeout = 3 * tickInterval
 
 // supervisor is a leader's view of its followers. It hands leadership over (hand_over.go, slow_node.go), repairs the
@@ -18,7 +18,7 @@ const responsiveTimeout = 3 * tickInterval
 // Times are ReplicaManager.clock values.
 type supervisor struct {
 	replica   *replica
-	followers map[memberID]*follower
+	followers map[group.MemberID]*follower
 	// followerList holds the values of followers, for the loops that run in every Advance.
 	followerList []*follower
 	// durableIndex is the last index that this node has synced in this term, or 0.
@@ -30,12 +30,12 @@ type supervisor struct {
 	ownWrites, commits latencyMeter
 	healthyTicks       int
 
-	handOverTarget   memberID // 0 if there is no hand-over.
+	handOverTarget   group.MemberID // 0 if there is no hand-over.
 	handOverDeadline time.Duration
 	nextHandOver     time.Duration
 
 	// pending is the result of the last membership change in the log, which may have been applied since.
-	pending  membership
+	pending  group.Membership
 	nextPing time.Duration
 	// reportedVersion is that of the last joint membership that was reported without waiting for a tick.
 	reportedVersion uint32
@@ -71,8 +71,8 @@ type follower struct {
 }
 
 func newSupervisor(r *replica) *supervisor {
-	last := r.log.getLast().Index
-	s := &supervisor{replica: r, followers: map[memberID]*follower{}, previous: logIndexes{commit: last, last: last}}
+	last := r.raft.GetLast().Index
+	s := &supervisor{replica: r, followers: map[group.MemberID]*follower{}, previous: logIndexes{commit: last, last: last}}
 	s.findPendingChange()
 	return s
 }
@@ -84,26 +84,26 @@ func (s *supervisor) findPendingChange() {
 }
 
 // getFollower starts a member's timeouts at the first call for it.
-func (s *supervisor) getFollower(id memberID) *follower {
+func (s *supervisor) getFollower(id group.MemberID) *follower {
 	if s.followers[id] == nil {
-		s.followers[id] = &follower{lastResponse: s.replica.manager.clock, lastProgress: s.replica.manager.clock, assumedMatch: s.replica.log.compacted.Index}
+		s.followers[id] = &follower{lastResponse: s.replica.manager.clock, lastProgress: s.replica.manager.clock, assumedMatch: s.replica.raft.GetCompacted().Index}
 		s.followerList = append(s.followerList, s.followers[id])
 	}
 	return s.followers[id]
 }
 
-func (s *supervisor) getTimeWithoutProgress(id memberID) time.Duration {
+func (s *supervisor) getTimeWithoutProgress(id group.MemberID) time.Duration {
 	if id == s.replica.id {
 		return 0
 	}
 	return s.replica.manager.clock - s.getFollower(id).lastProgress
 }
 
-func (s *supervisor) isResponsive(id memberID) bool {
+func (s *supervisor) isResponsive(id group.MemberID) bool {
 	return id == s.replica.id || s.replica.manager.clock-s.getFollower(id).lastResponse < responsiveTimeout
 }
 
-func (s *supervisor) recordChunkRequest(from memberID, request *chunkRequest) {
+func (s *supervisor) recordChunkRequest(from group.MemberID, request *chunkRequest) {
 	if sender := s.followers[from]; sender != nil && request.Offset != sender.chunkOffset {
 		sender.chunkOffset, sender.lastProgress = request.Offset, s.replica.manager.clock
 	}
@@ -112,7 +112,7 @@ func (s *supervisor) recordChunkRequest(from memberID, request *chunkRequest) {
 // admitResponse records a response of the current term, and reports whether Raft may see it.
 func (s *supervisor) admitResponse(received *envelope) bool {
 	r, from, message := s.replica, received.From, received.Raft
-	if !r.state.membership.hasMember(from) {
+	if !r.state.membership.HasMember(from) {
 		return false
 	}
 	sender := s.getFollower(from)
@@ -121,19 +121,19 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 		sender.lastProgress = r.manager.clock
 	}
 	switch {
-	case message.Type == raftpb.MsgHeartbeatResp:
+	case message.Type == raftnode.HeartbeatResponse:
 		sender.isDeclining, sender.health = message.Reject, message.getHealth()
 		if sender.match < s.previous.last {
 			// While probing, the library resends a full append for each response, and a follower that
-			// resumes answers all the heartbeats of its pause at once.
+			// resumes responds to all the heartbeats of its pause at once.
 			if r.manager.clock < sender.nextProbe {
 				return false
 			}
 			sender.nextProbe = r.manager.clock + tickInterval/2
 			r.probedFollower = from // An append from before the heartbeat may have been lost.
 		}
-	case message.Type != raftpb.MsgAppResp:
-	case message.Index > r.log.getLast().Index:
+	case message.Type != raftnode.AppendResponse:
+	case message.Index > r.raft.GetLast().Index:
 		return false
 	case message.Reject && message.Index <= sender.match:
 		return false // The follower has lost entries. Resending cannot help; it will raise the term.
@@ -160,18 +160,18 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 }
 
 // acknowledgeOwnWrite steps the leader's own acknowledgement, and those of followers that awaited it.
-func (s *supervisor) acknowledgeOwnWrite(own *raftpb.Message) {
+func (s *supervisor) acknowledgeOwnWrite(own *raftMessage) {
 	r := s.replica
-	if own.GetTerm() != r.hardState.Term {
+	if own.Term != r.raft.GetTerm() {
 		return
 	}
 	previous := s.durableIndex
-	s.durableIndex = own.GetIndex()
-	r.stepRaft(own)
-	for _, id := range r.state.membership.listMembers() {
+	s.durableIndex = own.Index
+	r.stepRaft(r.id, own)
+	for _, id := range r.state.membership.ListMembers() {
 		if member := s.followers[id]; member != nil && member.match > previous {
-			held := raftMessage{Type: raftpb.MsgAppResp, Term: own.GetTerm(), Index: min(member.match, s.durableIndex)}
-			r.stepRaft(held.decode(id, r.id))
+			held := raftMessage{Type: raftnode.AppendResponse, Term: own.Term, Index: min(member.match, s.durableIndex)}
+			r.stepRaft(id, &held)
 		}
 	}
 }
@@ -186,16 +186,16 @@ func (s *supervisor) isBlockingProposals() bool {
 	return s.handOverTarget != 0 || s.isChangingMembership()
 }
 
-// getRetainedIndex returns the index above which followers still need the log. A fixed amount is kept even for a silent
+// getRetainedIndex returns the index above which followers still need the log. A fixed amount is kept even for an unresponsive
 // one: after a restart it then fetches what it has missed, and not every row of the shard.
 func (s *supervisor) getRetainedIndex() uint64 {
 	retained := uint64(math.MaxUint64)
-	compacted := s.replica.log.compacted.Index
-	isLogShort := s.replica.log.size <= retainedLogFactor*s.replica.manager.config.Tuning.LogCacheBytes
+	compacted := s.replica.raft.GetCompacted().Index
+	isLogShort := s.replica.raft.GetLogSize() <= retainedLogFactor*s.replica.manager.config.Tuning.LogCacheBytes
 	for id, member := range s.followers { // Computes a minimum, so the order is irrelevant.
 		if member.match >= compacted && s.isResponsive(id) {
 			retained = min(retained, member.match)
-		} else if match := cmp.Or(member.match, member.assumedMatch); match >= compacted && isLogShort && s.replica.state.membership.hasMember(id) {
+		} else if match := cmp.Or(member.match, member.assumedMatch); match >= compacted && isLogShort && s.replica.state.membership.HasMember(id) {
 			retained = min(retained, match)
 		}
 	}
@@ -207,8 +207,8 @@ func (s *supervisor) getRetainedIndex() uint64 {
 
 func (s *supervisor) handleTick() {
 	r := s.replica
-	if r.manager.isDiskStalled() || !r.reachesEvidence(r.log.getLast()) {
-		r.restartRaft() // While it leads, no follower campaigns, and other shards choose no fallback broker.
+	if r.manager.isDiskStalled() || !r.recovery.ReachesEvidence(r.raft.GetLast()) {
+		r.raft.StepDown() // While it leads, no follower campaigns, and other shards choose no fallback broker.
 		return
 	}
 	s.measureProgress()
@@ -226,13 +226,13 @@ func (s *supervisor) handleTick() {
 
 func (s *supervisor) measureProgress() {
 	r := s.replica
-	for _, id := range r.state.membership.listMembers() {
+	for _, id := range r.state.membership.ListMembers() {
 		if id != r.id {
 			member := s.getFollower(id)
 			countTick(&member.currentTicks, s.isResponsive(id) && member.match >= s.previous.commit)
 		}
 	}
-	indexes := logIndexes{applied: r.state.applied.Index, commit: r.hardState.Commit, last: r.log.getLast().Index}
+	indexes := logIndexes{applied: r.state.applied.Index, commit: r.raft.GetCommit(), last: r.raft.GetLast().Index}
 	countTick(&s.stalledTicks, indexes.applied == s.previous.applied && indexes.applied < indexes.last)
 	s.previous = indexes
 }

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/wal"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
@@ -58,7 +60,7 @@ func TestReleasedFormatsSurviveACrashDuringTheirConversion(t *testing.T) {
 	}
 }
 
-// convertUntilHalted reports whether every founding node has compacted a record log within mutationCount.
+// convertUntilHalted reports whether every initial node has compacted a record log within mutationCount.
 func (s *testSite) convertUntilHalted(mutationCount int) (isConverted bool) {
 	for _, node := range s.nodes {
 		node.mayFail, node.isKilledOnFailure = true, true
@@ -69,8 +71,8 @@ func (s *testSite) convertUntilHalted(mutationCount int) (isConverted bool) {
 		if s.model.getShard(0).deleted == 0 && s.findLeader(0) != nil {
 			s.deleteWrites()
 		}
-		isRunning := countMatches(s.nodes, func(node *testNode) bool { return node.manager != nil }) == len(s.nodes)
-		isConverted = isRunning && countMatches(s.nodes[:3], func(node *testNode) bool { return node.manager.GetCounters().Compactions > 0 }) == 3
+		isRunning := group.CountMatches(s.nodes, func(node *testNode) bool { return node.manager != nil }) == len(s.nodes)
+		isConverted = isRunning && group.CountMatches(s.nodes[:3], func(node *testNode) bool { return node.manager.GetCounters().Compactions > 0 }) == 3
 		return isConverted || !isRunning
 	})
 	return isConverted
@@ -85,7 +87,7 @@ func (s *testSite) findNewestDiskVersion(node *testNode) (version byte) {
 		}
 		version = max(version, data[0])
 	}
-	if _, _, err := storage.OpenWAL(copied, &disk.QueueExecutor{}, storage.WALOptions{}, func(_ uint64, data []byte) error {
+	if _, _, err := wal.Open(copied, &disk.QueueExecutor{}, wal.Options{}, func(_ uint64, data []byte) error {
 		version = max(version, data[0])
 		return nil
 	}); err != nil {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
@@ -130,7 +132,7 @@ func TestVouchCountsNoVoterWithAHungDisk(t *testing.T) {
 	hung := s.nodes[2]
 	hung.maxDiskDelay = time.Hour
 	hung.runOnLoop(hung.manager, func() { hung.manager.findReplica(1).writeLogRecord(nil) })
-	s.runFor(stallTimeout + 2*maxAnswerAge)
+	s.runFor(stallTimeout + 2*recovery.MaxResponseAge)
 	s.nodes[1].requireVouchError("no quorum")
 }
 
@@ -151,9 +153,9 @@ func TestVouchIgnoresAChangeThatOnlyAFailedVoterHeld(t *testing.T) {
 	s.nodes[3].crash()
 	s.nodes[1].restartWith(s.nodes[1].fs)
 	r := s.nodes[1].manager.findReplica(0)
-	swap := membership{Version: 2, Outgoing: r.newest.Voters, Voters: []memberID{makeMemberID(0, 0), r.id, makeMemberID(1, 3)}}
-	s.nodes[1].deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: r.id, PollAnswer: &pollAnswer{Nonce: r.recovery.nonce, Pending: []membership{swap}}})
-	s.runFor(2 * maxAnswerAge)
+	swap := group.Membership{Version: 2, Outgoing: r.recovery.Newest.Voters, Voters: []group.MemberID{group.MakeMemberID(0, 0), r.id, group.MakeMemberID(1, 3)}}
+	s.nodes[1].deliverEnvelope(&envelope{From: group.MakeMemberID(0, 0), To: r.id, PollResponse: &recovery.PollResponse{Nonce: r.recovery.Nonce, Pending: []group.Membership{swap}}})
+	s.runFor(2 * recovery.MaxResponseAge)
 	s.nodes[1].requireVouch()
 	s.waitForCommit(time.Second, 0)
 }
@@ -165,7 +167,7 @@ func TestKnownBugHaltAfterAFalseVouchOutlastsTheDivergedDisk(t *testing.T) {
 		s.waitForCommit(2*time.Second, 0)
 		s.runFor(time.Second)
 		for _, node := range s.nodes {
-			node.kill()
+			node.crash() // No quorum has a proof, so none resumes before node 0 has responded.
 		}
 		s.startAll()
 		s.runFor(3 * time.Second)

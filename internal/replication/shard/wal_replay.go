@@ -7,12 +7,14 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/wal"
 )
 
 // replayLog adds to damages the replicas whose records do not continue their checkpoints.
 func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) error {
-	options := storage.WALOptions{
+	options := wal.Options{
 		SegmentSize: m.config.Tuning.CheckpointBytes / segmentsPerCheckpoint, KeepValidPrefix: m.isReplicated(),
 		MustExist: len(m.replicas)+len(damages) > 0, // The WAL is created before the first checkpoint.
 
@@ -21,7 +23,7 @@ func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) e
 		},
 	}
 	hasReplayed := map[*replica]bool{}
-	wal, report, err := storage.OpenWAL(m.config.FS, m.config.Executor, options, func(_ uint64, data []byte) error {
+	opened, report, err := wal.Open(m.config.FS, m.config.Executor, options, func(_ uint64, data []byte) error {
 		m.log.checkpointOffset -= len(data) // Replayed records count toward the next checkpoint.
 		var record logRecord
 		if err := decodeFromDisk(data, &record); err != nil {
@@ -31,7 +33,7 @@ func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) e
 			m.witness.restoreRecords(record.Witnessed)
 			return nil
 		}
-		index := slices.IndexFunc(m.replicas, func(r *replica) bool { return r.epoch == record.Epoch && r.phase != phaseRemoved })
+		index := slices.IndexFunc(m.replicas, func(r *replica) bool { return r.epoch == record.Epoch && r.recovery.Phase != recovery.PhaseRemoved })
 		if index < 0 && (m.isReplicated() || m.config.Cluster.CountRecoveries() > 0) {
 			return nil // The replica has been replaced.
 		} else if index < 0 {
@@ -55,7 +57,7 @@ func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) e
 	if err != nil {
 		return err
 	}
-	m.log.wal = wal
+	m.log.wal = opened
 	if report.Corruption != nil {
 		failpoint.Count("corrupt_wal_suffix_dropped")
 		m.config.Logger.Error("the WAL is damaged; fetching its suffix from peers", "error", report.Corruption)
@@ -74,10 +76,10 @@ func newGapError(record *logRecord) error {
 // isContinuedBy also compares indexes, because the checkpoint of a snapshot extends the log without a record, and
 // because earlier builds reused sequence numbers after a gap.
 func (r *replica) isContinuedBy(record *logRecord) bool {
-	lastIndex := r.log.getLast().Index
+	lastIndex := r.raft.GetLast().Index
 	if len(record.Entries) > 0 {
 		firstIndex := record.Entries[0].Position.Index
-		if firstIndex <= r.hardState.Commit || firstIndex > lastIndex+1 {
+		if firstIndex <= r.raft.GetCommit() || firstIndex > lastIndex+1 {
 			return false
 		}
 		lastIndex = record.Entries[len(record.Entries)-1].Position.Index
@@ -93,19 +95,15 @@ func (r *replica) replayRecord(record *logRecord) error {
 		r.learnMembership(*record.Newest)
 	}
 	if len(record.Runs) > 0 {
-		r.runs, r.recovery.isUnwitnessed, r.recovery.witnessedNodeCount = record.Runs, record.IsUnwitnessed, record.WitnessedNodeCount
-		r.recovery.diskRunID = record.DiskRunID
+		r.recovery.Runs, r.recovery.IsUnwitnessed, r.recovery.WitnessedNodeCount = record.Runs, record.IsUnwitnessed, record.WitnessedNodeCount
+		r.recovery.DiskRunID, r.recovery.HasJoinedCreation = record.DiskRunID, record.HasJoinedCreation
 	}
-	r.log.appendEntries(decodeEntries(record.Entries))
-	// A record that was written during a snapshot install has an older commit index than the snapshot.
-	commit := max(r.hardState.Commit, record.HardState.Commit)
-	r.hardState = record.HardState
-	r.hardState.Commit = commit
+	r.raft.Replay(record.HardState, record.Entries)
 	if r.state.records == nil {
 		return nil
 	}
-	for _, logEntry := range r.log.getEntriesAfter(r.state.applied.Index)[:commit-r.state.applied.Index] {
-		if err := r.applyEntry(logEntry); err != nil {
+	for r.state.applied.Index < r.raft.GetCommit() {
+		if err := r.applyEntry(r.raft.GetEntry(r.state.applied.Index + 1)); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 // A WatermarkFile has a slot for each of its shards. A slot holds two copies of a watermark, so that a process
@@ -36,28 +37,28 @@ func decodeWatermark(slot []byte) watermark {
 
 // matchesWatermark reports whether the replayed disk holds every write that loaded covers.
 func (r *replica) matchesWatermark(loaded watermark) bool {
-	return loaded.Member == r.id && loaded.RunID == r.runs.getID(r.id) &&
+	return loaded.Member == r.id && loaded.RunID == r.recovery.Runs.GetID(r.id) &&
 		(r.sequence >= loaded.Sequence || failpoint.IsEnabled("watermark_matches_old_disk"))
 }
 
 // isBehindWatermark reports whether the disk may lack entries of the one that loaded describes. A disk with a later run has
 // been on another machine since, and one with more records supersedes a fork that has decided nothing.
 func (r *replica) isBehindWatermark(loaded watermark) bool {
-	switch runID := r.runs.getID(r.id); {
-	case loaded.Member != r.id || areDifferentIncarnations(loaded.Incarnation, r.incarnation) || loaded.RunID < runID:
+	switch runID := r.recovery.Runs.GetID(r.id); {
+	case loaded.Member != r.id || recovery.AreDifferentIncarnations(loaded.Incarnation, r.incarnation) || loaded.RunID < runID:
 		return false
-	case loaded.EndsAtCommit && r.log.getLast().reaches(loaded.Committed):
+	case loaded.EndsAtCommit && r.raft.GetLast().Reaches(loaded.Committed):
 		return false // It lacks no entry. An idle shard's copy has written only runs and votes, which the poll supplies.
 	case loaded.RunID == runID:
 		return r.sequence < loaded.Sequence
 	}
-	return !loaded.Records.isKnown() || loaded.Records.Length >= r.state.recordLength
+	return !loaded.Records.IsKnown() || loaded.Records.Length >= r.state.recordLength
 }
 
 // deferWatermark stores a watermark of the writes so far once they are durable, and before any later output leaves.
 func (r *replica) deferWatermark() {
-	if r.isProven || failpoint.IsEnabled("watermark_before_catch_up") {
-		r.deferOutput(deferredOutput{watermark: watermark{Member: r.id, RunID: r.recovery.runID, Sequence: r.sequence}})
+	if r.recovery.IsProven || failpoint.IsEnabled("watermark_before_catch_up") {
+		r.deferOutput(deferredOutput{watermark: watermark{Member: r.id, RunID: r.recovery.RunID, Sequence: r.sequence}})
 	}
 }
 
@@ -69,9 +70,9 @@ func (r *replica) storeCommittedPosition() {
 }
 
 func (r *replica) storeWatermark(next watermark) {
-	point := commitPoint{r.watermark.Committed, r.watermark.Records}.extendTo(r.getAppliedPoint())
-	next.Incarnation, next.HasServed, next.Committed, next.Records = r.incarnation, r.hasServed, point.position, point.records
-	next.EndsAtCommit = r.log.getLast().Index <= point.Index
+	point := recovery.CommitPoint{Position: r.watermark.Committed, Records: r.watermark.Records}.ExtendTo(r.getAppliedPoint())
+	next.Incarnation, next.HasServed, next.Committed, next.Records = r.incarnation, r.hasServed, point.Position, point.Records
+	next.EndsAtCommit = r.raft.GetLast().Index <= point.Index
 	r.watermark = next
 	r.manager.writeWatermark(r.shard, &r.watermark)
 }
@@ -84,7 +85,7 @@ func (m *ReplicaManager) encodeWatermark(slot []byte, next *watermark) {
 	payload := slot[watermarkChecksumSize:watermarkCopySize]
 	m.log.buffer = appendEncoding(m.log.buffer[:0], next)
 	if len(m.log.buffer) > len(payload) {
-		next.Records = recordPrefix{} // It may not fit beside counters above 2^32. The position then stands alone.
+		next.Records = recovery.RecordPrefix{} // It may not fit beside counters above 2^32. The position then stands alone.
 		m.log.buffer = appendEncoding(m.log.buffer[:0], next)
 	}
 	if len(m.log.buffer) > len(payload) {

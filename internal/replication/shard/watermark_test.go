@@ -11,9 +11,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
@@ -120,7 +121,7 @@ func TestProofSurvivesRestartsAfterAMembershipChange(t *testing.T) {
 		for _, index := range []int{0, 1, 3} {
 			s.nodes[index].kill()
 			s.nodes[index].start()
-			if !s.nodes[index].manager.findReplica(0).isProven {
+			if !s.nodes[index].manager.findReplica(0).recovery.IsProven {
 				t.Fatalf("node=%d has no proof at restartIndex=%d", index, restartIndex)
 			}
 		}
@@ -141,7 +142,7 @@ func TestPausedProcessOfAReplacedMachineIsIgnored(t *testing.T) {
 	paused.resume()
 	term := s.nodes[2].manager.GetStatus()[0].Term
 	paused.runOnLoop(paused.manager, func() {
-		paused.manager.findReplica(0).sendEnvelope(&envelope{To: makeMemberID(0, 2), Raft: &raftMessage{Type: raftpb.MsgHeartbeat, Term: term + 1}})
+		paused.manager.findReplica(0).sendEnvelope(&envelope{To: group.MakeMemberID(0, 2), Raft: &raftMessage{Type: raftnode.Heartbeat, Term: term + 1}})
 	})
 	s.runFor(tickInterval)
 	if status := s.nodes[2].manager.GetStatus()[0]; status.Term != term {
@@ -170,7 +171,7 @@ func TestHaltOutlivesTheWatermarks(t *testing.T) {
 
 func TestWipedSparesReportAHalt(t *testing.T) {
 	s := startTestSite(t, 3, 3)
-	s.replaceFounders()
+	s.replaceInitialVoters()
 	for _, node := range s.nodes[3:] {
 		node.kill()
 		node.fs = disk.NewMemoryFS()
@@ -184,8 +185,8 @@ func TestMembershipNamesTheRunsOfItsMembers(t *testing.T) {
 	s.setDrained(2, true)
 	s.waitForVoters(5*time.Second, 0, 1, 3)
 	member := s.nodes[1].manager.findReplica(0)
-	if saved := s.nodes[0].manager.findReplica(0).newest.Runs.getID(member.id); saved != member.recovery.runID {
-		t.Errorf("the membership has runID=%#x for node 1, expected %#x", saved, member.recovery.runID)
+	if saved := s.nodes[0].manager.findReplica(0).recovery.Newest.Runs.GetID(member.id); saved != member.recovery.RunID {
+		t.Errorf("the membership has runID=%#x for node 1, expected %#x", saved, member.recovery.RunID)
 	}
 }
 
@@ -222,7 +223,7 @@ func TestInterruptedStoreLeavesAWatermark(t *testing.T) {
 	r := startTestSite(t, 3, 0).nodes[0].manager.findReplica(0)
 	slot, previous := r.manager.getWatermarkSlot(r.shard), r.watermark
 	before := slices.Clone(slot)
-	r.state.applied = position{Term: math.MaxUint64, Index: math.MaxUint64}
+	r.state.applied = group.Position{Term: math.MaxUint64, Index: math.MaxUint64}
 	r.storeWatermark(watermark{Member: math.MaxUint64, RunID: math.MaxUint64, Sequence: math.MaxUint64})
 	after := slices.Clone(slot)
 	for storedCount := range len(slot) + 1 {
@@ -250,7 +251,7 @@ func TestWatermarkOfFormat2IsRead(t *testing.T) {
 	payload := slot[watermarkChecksumSize:watermarkCopySize]
 	copy(payload, "\x96\x01\xc3\x02\x03\x04\x92\x05\x06")
 	binary.LittleEndian.PutUint32(slot, uint32(xxhash.Sum64(payload)))
-	expected := watermark{Incarnation: 1, HasServed: true, Member: 2, RunID: 3, Sequence: 4, Committed: position{Term: 5, Index: 6}}
+	expected := watermark{Incarnation: 1, HasServed: true, Member: 2, RunID: 3, Sequence: 4, Committed: group.Position{Term: 5, Index: 6}}
 	if loaded := manager.loadWatermark(0); loaded != expected {
 		t.Errorf("watermark=%+v, expected %+v", loaded, expected)
 	}
@@ -263,7 +264,7 @@ func TestInterruptedBatchLeavesNoRecordsInTheWatermark(t *testing.T) {
 	r.state.recordLength += 100
 	r.manager.setError(errors.New("injected write failure"))
 	r.storeCommittedPosition()
-	if loaded := r.manager.loadWatermark(0); loaded.Committed != r.state.applied || loaded.Records.isKnown() {
+	if loaded := r.manager.loadWatermark(0); loaded.Committed != r.state.applied || loaded.Records.IsKnown() {
 		t.Errorf("watermark=%+v, expected position=%v without records", loaded, r.state.applied)
 	}
 }
@@ -273,11 +274,11 @@ func TestRestartBeforeTheRunIsSavedDrawsALaterRun(t *testing.T) {
 	node := startTestSite(t, 3, 0).nodes[1]
 	node.restartWith(node.fs)
 	for range 20 {
-		previousID := node.manager.findReplica(0).recovery.runID
+		previousID := node.manager.findReplica(0).recovery.RunID
 		node.kill()
 		node.start()
-		if r := node.manager.findReplica(0); r.recovery.runID <= previousID || r.isProven {
-			t.Fatalf("runID=%#x and isProven=%t, expected no proof and a run after %#x", r.recovery.runID, r.isProven, previousID)
+		if r := node.manager.findReplica(0); r.recovery.RunID <= previousID || r.recovery.IsProven {
+			t.Fatalf("runID=%#x and isProven=%t, expected no proof and a run after %#x", r.recovery.RunID, r.recovery.IsProven, previousID)
 		}
 	}
 }
@@ -302,10 +303,10 @@ func TestIdleShardsAwaitThePollOfAnOldNeighbor(t *testing.T) {
 	}
 	s.nodes[1].start()
 	s.nodes[2].start()
-	s.runFor(witnessTimeout / 2)
+	s.runFor(recovery.WitnessTimeout / 2)
 	leader.start()
 	s.runFor(3 * time.Second)
-	if count := s.countElections(); count != 0 || !leader.manager.findReplica(0).isHalted() {
+	if count := s.countElections(); count != 0 || !leader.manager.findReplica(0).recovery.IsHalted() {
 		t.Fatalf("electionCount=%d, expected 0 and a halt of shard 0\n%s", count, s.describe())
 	}
 }

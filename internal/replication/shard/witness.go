@@ -6,6 +6,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 // witness is this node's durable record of other nodes' shards. It contradicts replicas that agree with each other on
@@ -43,7 +44,9 @@ func (w *witness) getRecord(shard topology.ShardID) witnessRecord {
 	return witnessRecord{}
 }
 
-func (w *witness) getEvidence(shard topology.ShardID) evidence { return w.getRecord(shard).Evidence }
+func (w *witness) getEvidence(shard topology.ShardID) recovery.Evidence {
+	return w.getRecord(shard).Evidence
+}
 
 func (w *witness) restoreRecords(records []witnessRecord) {
 	for _, record := range records {
@@ -64,7 +67,7 @@ func (m *ReplicaManager) receiveWitnessMessage(from topology.NodeID, shard topol
 		m.receiveSuccessionMessage(from, shard, message)
 	case message.IsResponse && r == nil:
 		m.receiveDiscoveryResponse(from, shard, message.Evidence.Membership)
-	case message.IsResponse && r.phase <= phaseActive:
+	case message.IsResponse && r.recovery.Phase <= recovery.PhaseActive:
 		r.receiveWitnessResponse(from, message)
 	case !message.IsResponse && shard.GetSiteIndex() == from.GetSiteIndex():
 		m.serveWitnessRequest(from, shard, message)
@@ -72,14 +75,14 @@ func (m *ReplicaManager) receiveWitnessMessage(from topology.NodeID, shard topol
 }
 
 // saveEvidence replaces this node's record of shard.
-func (m *ReplicaManager) saveEvidence(shard topology.ShardID, known evidence) {
+func (m *ReplicaManager) saveEvidence(shard topology.ShardID, known recovery.Evidence) {
 	// A leader that has not loaded the drain yet may report to a former witness, but will soon stop.
 	m.updateWitnessRecord(shard, known, m.witness.getRecord(shard).IsOutdated && m.isDeselected(shard))
 }
 
-func (m *ReplicaManager) updateWitnessRecord(shard topology.ShardID, known evidence, isOutdated bool) {
+func (m *ReplicaManager) updateWitnessRecord(shard topology.ShardID, known recovery.Evidence, isOutdated bool) {
 	record := m.witness.getRecord(shard)
-	isChanged := known.getPoint() != record.Evidence.getPoint() || known.Incarnation != record.Evidence.Incarnation ||
+	isChanged := known.GetPoint() != record.Evidence.GetPoint() || known.Incarnation != record.Evidence.Incarnation ||
 		known.Membership.Version > record.Evidence.Membership.Version
 	if isChanged || isOutdated != record.IsOutdated {
 		record.Shard, record.Evidence, record.IsOutdated, record.savedAt = shard, known, isOutdated, m.clock
@@ -104,7 +107,7 @@ func (m *ReplicaManager) markRecordsOutdated() {
 // isDeselected reports whether this node is in another site than shard, and is not one of its witnesses.
 func (m *ReplicaManager) isDeselected(shard topology.ShardID) bool {
 	self := m.config.Node
-	return self.GetSiteIndex() != shard.GetSiteIndex() && !slices.Contains(selectRemoteWitnesses(m.config.Cluster, shard, self.GetSiteIndex()), self)
+	return self.GetSiteIndex() != shard.GetSiteIndex() && !slices.Contains(recovery.SelectRemoteWitnesses(m.config.Cluster, shard, self.GetSiteIndex()), self)
 }
 
 func (m *ReplicaManager) replaceWitnessRecord(record witnessRecord) {
@@ -116,7 +119,7 @@ func (m *ReplicaManager) replaceWitnessRecord(record witnessRecord) {
 
 func (m *ReplicaManager) serveWitnessRequest(from topology.NodeID, shard topology.ShardID, request *witnessMessage) {
 	known, isReport := m.witness.getEvidence(shard), request.Evidence.Committed.Index > 0
-	isChecked := known.Committed.Index == 0 || known.getPoint() == commitPoint{request.Checked, request.CheckedRecords}
+	isChecked := known.Committed.Index == 0 || known.GetPoint() == recovery.CommitPoint{Position: request.Checked, Records: request.CheckedRecords}
 	if failpoint.IsEnabled("unchecked_record_replaced") {
 		isChecked = true
 	}
@@ -126,22 +129,22 @@ func (m *ReplicaManager) serveWitnessRequest(from topology.NodeID, shard topolog
 		known = request.Evidence
 	}
 	record := m.witness.getRecord(shard)
-	if request.Displaced != nil && record.Displaced != nil && request.Displaced.getPoint() == record.Displaced.getPoint() {
+	if request.Displaced != nil && record.Displaced != nil && request.Displaced.GetPoint() == record.Displaced.GetPoint() {
 		record.Displaced = nil
 		m.replaceWitnessRecord(record)
 	}
 	hasRecord := known.Committed.Index > 0 && (!record.IsOutdated || failpoint.IsEnabled("outdated_record_counted"))
 	if hasRecord && record.savedAt == 0 { // The record is as old as the node's replicas.
 		hasRecord = !slices.ContainsFunc(m.replicas, func(r *replica) bool {
-			return r.isQuorumBehindEvidence() || shard.GetSiteIndex() == r.shard.GetSiteIndex() && r.isHaltPending()
+			return r.recovery.IsQuorumBehindEvidence() || shard.GetSiteIndex() == r.shard.GetSiteIndex() && r.recovery.IsHaltPending()
 		})
 	}
 	if !isReport && !failpoint.IsEnabled("watermark_needs_record") { // An emptied or restored directory may have no record to extend.
-		known = known.merge(m.loadWatermarkEvidence(shard))
+		known = known.Merge(m.loadWatermarkEvidence(shard))
 	}
-	if r := m.findReplica(shard); !isReport && r != nil && r.phase != phaseDiverged {
-		hasRecord = hasRecord || r.hasLog(r.id)
-		known = known.merge(r.getEvidence()) // Leaders do not report to their voters.
+	if r := m.findReplica(shard); !isReport && r != nil && r.recovery.Phase != recovery.PhaseDiverged {
+		hasRecord = hasRecord || (r.recovery.HasLog(r.id) && r.raft.GetLast().Index > 0)
+		known = known.Merge(r.getEvidence()) // Leaders do not report to their voters.
 	}
 	response := &envelope{Shard: shard, Witness: &witnessMessage{
 		IsResponse: true, IsDeselected: m.isDeselected(shard), HasNoRecord: !hasRecord, Nonce: request.Nonce, Evidence: known, Displaced: record.Displaced,

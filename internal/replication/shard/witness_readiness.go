@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 // recordTimeout bounds a starting witness's wait for reports, so that a stopped or cut-off shard cannot keep it unready.
@@ -19,7 +20,7 @@ func (m *ReplicaManager) IsAwaitingRecords() bool {
 func (m *ReplicaManager) findAwaitedShards() {
 	m.witness.awaitedShards = slices.DeleteFunc(m.config.Cluster.ListShards(), func(shard topology.ShardID) bool {
 		if shard.GetSiteIndex() == m.config.Node.GetSiteIndex() {
-			return !slices.Contains(selectLocalWitnesses(m.config.Cluster, shard), m.config.Node)
+			return !slices.Contains(recovery.SelectLocalWitnesses(m.config.Cluster, shard), m.config.Node)
 		}
 		return m.isDeselected(shard)
 	})
@@ -34,7 +35,7 @@ func (m *ReplicaManager) updateAwaitedShards() {
 	w.awaitedOffset = w.writtenOffset
 	w.awaitedShards = slices.DeleteFunc(w.awaitedShards, func(shard topology.ShardID) bool {
 		record, r := w.getRecord(shard), m.findReplica(shard)
-		isVoter := r != nil && r.newest.hasVoter(r.id) // Leaders do not report to their voters.
+		isVoter := r != nil && r.recovery.Newest.HasVoter(r.id) // Leaders do not report to their voters.
 		return isVoter || (record.Evidence.Committed.Index > 0 && !record.IsOutdated)
 	})
 }

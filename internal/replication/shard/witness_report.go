@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 const (
@@ -23,28 +24,28 @@ type reporter struct {
 
 // getWitnesses omits the voters, which know more than a report says. Incoming voters count as witnesses of their
 // joint membership.
-func (s *supervisor) getWitnesses() witnessSet {
-	return s.replica.witnesses.excludeVoters(s.replica.state.membership.listVoterSets()[0])
+func (s *supervisor) getWitnesses() recovery.WitnessSet {
+	return s.replica.recovery.Witnesses.ExcludeVoters(s.replica.state.membership.ListVoterSets()[0])
 }
 
 func (s *supervisor) reportToWitnesses() {
 	r, reporter := s.replica, &s.reporter
 	hasSaved := func(node topology.NodeID) bool { return reporter.savedIndexes[node] > 0 }
 	nodeCount := len(r.manager.config.Cluster.Sites[r.shard.GetSiteIndex()].Nodes)
-	if nodeCount > r.recovery.witnessedNodeCount && r.selectIndependentWitnesses(r.newest.Voters).hasReadQuorum(hasSaved, hasSaved) {
+	if nodeCount > r.recovery.WitnessedNodeCount && r.recovery.SelectIndependentWitnesses(r.recovery.Newest.Voters).HasReadQuorum(hasSaved, hasSaved) {
 		r.recordWitnessed(nodeCount)
 	}
 	if reporter.savedIndexes == nil {
 		reporter.savedIndexes = map[topology.NodeID]uint64{}
 	}
-	if r.manager.clock < reporter.nextReport && !r.state.membership.isJoint() && !r.manager.isShuttingDown {
+	if r.manager.clock < reporter.nextReport && !r.state.membership.IsJoint() && !r.manager.isShuttingDown {
 		return
 	}
 	isRefresh := r.manager.clock >= reporter.nextRefresh
 	if isRefresh {
-		reporter.nextRefresh = r.manager.clock + reportInterval*time.Duration(max(1, len(r.witnesses.remote)/idleReportsPerInterval))
+		reporter.nextRefresh = r.manager.clock + reportInterval*time.Duration(max(1, len(r.recovery.Witnesses.Remote)/idleReportsPerInterval))
 	}
-	for _, node := range s.getWitnesses().listAll() {
+	for _, node := range s.getWitnesses().ListAll() {
 		isBehind := reporter.savedIndexes[node] < r.state.applied.Index
 		if isBehind {
 			reporter.nextReport = r.manager.clock + reportInterval
@@ -58,8 +59,8 @@ func (s *supervisor) reportToWitnesses() {
 // recordWitnessed ends the time in which a witness without a record counts, for the site's first nodeCount nodes and
 // for all remote ones.
 func (r *replica) recordWitnessed(nodeCount int) {
-	if nodeCount > r.recovery.witnessedNodeCount && r.phase <= phaseActive {
-		r.recovery.isUnwitnessed, r.recovery.witnessedNodeCount, r.hasUnsavedMembers = false, nodeCount, true
+	if nodeCount > r.recovery.WitnessedNodeCount && r.recovery.Phase <= recovery.PhaseActive {
+		r.recovery.IsUnwitnessed, r.recovery.WitnessedNodeCount, r.hasUnsavedMembers = false, nodeCount, true
 		r.writeLogRecord(nil)
 	}
 }
@@ -67,39 +68,39 @@ func (r *replica) recordWitnessed(nodeCount int) {
 func (s *supervisor) sendReport(to topology.NodeID) {
 	r := s.replica
 	report := witnessMessage{Evidence: r.getEvidence()}
-	if record := r.recovery.witnessRecords[to]; r.mayReplaceRecord(record) {
+	if record := r.recovery.WitnessRecords[to]; r.mayReplaceRecord(record) {
 		report.Checked, report.CheckedRecords = record.Committed, record.Records
 	}
 	r.sendWitnessRequest(to, report)
 }
 
-func (r *replica) mayReplaceRecord(record evidence) bool {
-	if areDifferentIncarnations(record.Incarnation, r.incarnation) {
+func (r *replica) mayReplaceRecord(record recovery.Evidence) bool {
+	if recovery.AreDifferentIncarnations(record.Incarnation, r.incarnation) {
 		return r.hasServed && !record.HasServed
 	}
-	return r.compareHistory(record.getPoint()) == relationCovered
+	return r.compareHistory(record.GetPoint()) == relationCovered
 }
 
 // handleWitnessResponse repeats a report at once if the witness has refused it for a record that was not known yet, such
 // as an earlier one after a restore or damage.
-func (s *supervisor) handleWitnessResponse(from topology.NodeID, previous commitPoint, displaced *evidence) {
+func (s *supervisor) handleWitnessResponse(from topology.NodeID, previous recovery.CommitPoint, displaced *recovery.Evidence) {
 	r := s.replica
 	if displaced != nil && r.mayReplaceRecord(*displaced) {
 		r.sendWitnessRequest(from, witnessMessage{Displaced: displaced})
 	}
-	switch record := r.recovery.witnessRecords[from]; {
+	switch record := r.recovery.WitnessRecords[from]; {
 	case s.reporter.savedIndexes == nil:
-	case record.Committed.Term == r.hardState.Term && record.Committed.Index <= r.state.applied.Index &&
+	case record.Committed.Term == r.raft.GetTerm() && record.Committed.Index <= r.state.applied.Index &&
 		record.Committed.Index >= s.reporter.savedIndexes[from]:
 		s.reporter.savedIndexes[from] = record.Committed.Index
-	case record.getPoint() != previous:
+	case record.GetPoint() != previous:
 		delete(s.reporter.savedIndexes, from)
 		s.sendReport(from)
 	}
 }
 
 func (s *supervisor) haveWitnessesSavedMembership() bool {
-	return s.replica.selectIndependentWitnesses(s.replica.state.membership.Outgoing).hasWriteQuorum(func(node topology.NodeID) bool {
+	return s.replica.recovery.SelectIndependentWitnesses(s.replica.state.membership.Outgoing).HasWriteQuorum(func(node topology.NodeID) bool {
 		return s.reporter.savedIndexes[node] >= s.replica.state.membership.Position.Index
 	})
 }

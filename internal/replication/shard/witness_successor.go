@@ -6,6 +6,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 // A witness of another site that is drained while the shard is down has the record that its successor needs, and no
@@ -14,7 +15,7 @@ import (
 // selectSiteWitnesses returns the shard's witnesses in this node's site, or previous unless this node is one of them.
 func (m *ReplicaManager) selectSiteWitnesses(shard topology.ShardID, previous []topology.NodeID) []topology.NodeID {
 	if siteIndex := m.config.Node.GetSiteIndex(); siteIndex != shard.GetSiteIndex() {
-		if selected := selectRemoteWitnesses(m.config.Cluster, shard, siteIndex); slices.Contains(selected, m.config.Node) {
+		if selected := recovery.SelectRemoteWitnesses(m.config.Cluster, shard, siteIndex); slices.Contains(selected, m.config.Node) {
 			return selected
 		}
 	}
@@ -37,7 +38,7 @@ func (m *ReplicaManager) planSuccessions() (changed []witnessRecord) {
 		if len(record.Selection) == 0 || record.IsOutdated {
 			continue
 		}
-		current := selectRemoteWitnesses(m.config.Cluster, record.Shard, m.config.Node.GetSiteIndex())
+		current := recovery.SelectRemoteWitnesses(m.config.Cluster, record.Shard, m.config.Node.GetSiteIndex())
 		leaving, joining := subtractNodes(record.Selection, current), subtractNodes(current, record.Selection)
 		if rank := slices.Index(leaving, m.config.Node); rank >= 0 && rank < len(joining) && !failpoint.IsEnabled("witness_record_not_passed_on") {
 			m.witness.successors[record.Shard] = joining[rank]
@@ -78,20 +79,20 @@ func (m *ReplicaManager) receiveSuccessionMessage(from topology.NodeID, shard to
 
 // acceptPassedRecord updates a successor that has been a witness before, as after an undrain. Only a leader can tell
 // whether its own record is of the same history, so it keeps that too.
-func (m *ReplicaManager) acceptPassedRecord(shard topology.ShardID, passed evidence) {
+func (m *ReplicaManager) acceptPassedRecord(shard topology.ShardID, passed recovery.Evidence) {
 	record := m.witness.getRecord(shard)
 	own := record.Evidence
-	if own.Committed.Index == 0 || areDifferentIncarnations(own.Incarnation, passed.Incarnation) {
+	if own.Committed.Index == 0 || recovery.AreDifferentIncarnations(own.Incarnation, passed.Incarnation) {
 		return
 	}
 	m.extendWitnessRecord(record, passed, false)
 	m.deferWitnessWatermark(shard)
 }
 
-func (m *ReplicaManager) extendWitnessRecord(record witnessRecord, passed evidence, isOutdated bool) {
+func (m *ReplicaManager) extendWitnessRecord(record witnessRecord, passed recovery.Evidence, isOutdated bool) {
 	own, latest := record.Evidence, record.Evidence
-	if own.getPoint().extendTo(passed.getPoint()) != own.getPoint() {
-		latest, record.Displaced = passed, cmp.Or(record.Displaced, new(own.omitMembership()))
+	if own.GetPoint().ExtendTo(passed.GetPoint()) != own.GetPoint() {
+		latest, record.Displaced = passed, cmp.Or(record.Displaced, new(own.OmitMembership()))
 		m.witness.restoreRecords([]witnessRecord{record})
 	}
 	m.updateWitnessRecord(record.Shard, latest, isOutdated)

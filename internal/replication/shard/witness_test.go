@@ -10,12 +10,14 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
-// replaceFounders moves every replica from nodes 0 to 2 to the first three spares.
-func (s *testSite) replaceFounders() {
+// replaceInitialVoters moves every replica from nodes 0 to 2 to the first three spares.
+func (s *testSite) replaceInitialVoters() {
 	s.t.Helper()
 	for index := range 3 {
 		s.setDrained(index, true)
@@ -24,24 +26,24 @@ func (s *testSite) replaceFounders() {
 	s.runFor(5 * time.Second)
 }
 
-func separateFounders(from, to topology.NodeID, _ *envelope) bool { return (from < 3) != (to < 3) }
+func separateInitialVoters(from, to topology.NodeID, _ *envelope) bool { return (from < 3) != (to < 3) }
 
-// requireOneGroup starts the former founders, first cut off from the current members. The model fails the test if
+// requireOneGroup starts the former initial nodes, first cut off from the current members. The model fails the test if
 // they elect a leader.
 func (s *testSite) requireOneGroup() {
 	s.t.Helper()
 	current := s.nodes[3].manager.findReplica(0)
-	s.isDropped = separateFounders
+	s.isDropped = separateInitialVoters
 	s.startAll()
 	s.runFor(20 * time.Second)
 	s.isDropped = nil
-	s.waitUntil(2*time.Second, "the former founders have learned of their removal", func() bool {
+	s.waitUntil(2*time.Second, "the former initial nodes have learned of their removal", func() bool {
 		return !slices.ContainsFunc(s.nodes[:3], func(node *testNode) bool {
 			r := node.manager.findReplica(0)
-			return r.id.getGeneration() == 0 && r.phase != phaseRemoved
+			return r.id.GetGeneration() == 0 && r.recovery.Phase != recovery.PhaseRemoved
 		})
 	})
-	if s.nodes[3].manager.findReplica(0) != current || current.phase != phaseActive {
+	if s.nodes[3].manager.findReplica(0) != current || current.recovery.Phase != recovery.PhaseActive {
 		s.t.Errorf("a current replica was emptied or stopped\n%s", s.describe())
 	}
 	s.waitForCommit(2*time.Second, 0)
@@ -67,7 +69,7 @@ func TestFormerVotersFormNoSecondGroup(t *testing.T) {
 					disks[index] = disk.NewMemoryFS()
 				}
 			}
-			s.replaceFounders()
+			s.replaceInitialVoters()
 			for index, fs := range disks {
 				if fs != nil {
 					s.nodes[index].crash()
@@ -98,7 +100,7 @@ func TestOnlyWitnessOfAFourNodeSiteIsRequired(t *testing.T) {
 func TestWipedInitialVotersWaitForDrainedWitnesses(t *testing.T) {
 	longtest.SkipByDefault(t)
 	s := startTestSite(t, 3, 3)
-	s.replaceFounders()
+	s.replaceInitialVoters()
 	for index, node := range s.nodes[:3] {
 		node.crash()
 		node.fs = disk.NewMemoryFS()
@@ -143,7 +145,7 @@ func TestWitnessesHaltARestoredShardAfterReboots(t *testing.T) {
 	// The records must outlive the WAL segments that they were first written to.
 	checkpointCount := s.nodes[4].manager.GetCounters().Checkpoints
 	s.waitUntil(time.Minute, "the witnesses have written checkpoints", func() bool { return s.nodes[4].manager.GetCounters().Checkpoints >= checkpointCount+9 })
-	s.isDropped = separateFounders
+	s.isDropped = separateInitialVoters
 	for index, node := range s.nodes {
 		if index < len(oldDisks) {
 			node.fs = oldDisks[index]
@@ -179,7 +181,7 @@ func TestWitnessesThatSparesDisplaceStillHaltARestoredShard(t *testing.T) {
 
 func TestEmptyReplicaThatItsGroupDoesNotListHasNoStatus(t *testing.T) {
 	s := startTestSite(t, 3, 1)
-	s.nodes[3].deliverEnvelope(&envelope{From: makeMemberID(0, 0), To: makeMemberID(9, 3), PollRequest: &pollRequest{}})
+	s.nodes[3].deliverEnvelope(&envelope{From: group.MakeMemberID(0, 0), To: group.MakeMemberID(9, 3), PollRequest: &pollRequest{}})
 	s.runFor(time.Second)
 	if statuses := s.nodes[3].manager.GetStatus(); s.nodes[3].manager.findReplica(0) == nil || len(statuses) > 0 {
 		t.Errorf("statuses=%+v, expected a replica that readiness does not wait for", statuses)
@@ -205,7 +207,7 @@ func TestJointMembershipWaitsForWitnesses(t *testing.T) {
 func TestMessageForAHigherMemberIDDeletesNothing(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	current := s.nodes[1].manager.findReplica(0)
-	s.nodes[1].deliverEnvelope(&envelope{From: makeMemberID(7, 3), To: makeMemberID(9, 1), PollRequest: &pollRequest{}})
+	s.nodes[1].deliverEnvelope(&envelope{From: group.MakeMemberID(7, 3), To: group.MakeMemberID(9, 1), PollRequest: &pollRequest{}})
 	s.runFor(time.Second)
 	if s.nodes[1].manager.findReplica(0) != current {
 		t.Error("the replica was replaced")
@@ -241,8 +243,8 @@ func TestReplicaOfAnotherIncarnationStaysApart(t *testing.T) {
 
 func TestMembershipOfAnotherIncarnationDeletesNothing(t *testing.T) {
 	s := startTestSite(t, 3, 1)
-	current, sender := s.nodes[1].manager.findReplica(0), makeMemberID(7, 3)
-	foreign := membership{Version: 9, Position: position{Term: 9, Index: 1 << 20}, Voters: []memberID{sender}, Incarnation: 2}
+	current, sender := s.nodes[1].manager.findReplica(0), group.MakeMemberID(7, 3)
+	foreign := group.Membership{Version: 9, Position: group.Position{Term: 9, Index: 1 << 20}, Voters: []group.MemberID{sender}, Incarnation: 2}
 	s.nodes[1].deliverEnvelope(&envelope{From: sender, To: current.id, PollRequest: &pollRequest{Newest: foreign}})
 	s.runFor(time.Second)
 	if s.nodes[1].manager.findReplica(0) != current {
@@ -252,11 +254,11 @@ func TestMembershipOfAnotherIncarnationDeletesNothing(t *testing.T) {
 
 func TestReplayKeepsTheIncarnationOfAMembership(t *testing.T) {
 	manager := startTestSite(t, 3, 0).nodes[0].manager
-	empty := manager.newCheckpoint(0, makeMemberID(0, 0))
+	empty := manager.newCheckpoint(0, group.MakeMemberID(0, 0))
 	empty.Newest.Incarnation = 1
-	r, learned := newReplica(manager, empty), membership{Version: 1, Voters: empty.Newest.Voters, Incarnation: 2}
-	if err := r.replayRecord(&logRecord{Newest: &learned}); err != nil || r.newest.Incarnation != learned.Incarnation {
-		t.Errorf("membership=%+v err=%v, expected incarnation=%d", r.newest, err, learned.Incarnation)
+	r, learned := newReplica(manager, empty), group.Membership{Version: 1, Voters: empty.Newest.Voters, Incarnation: 2}
+	if err := r.replayRecord(&logRecord{Newest: &learned}); err != nil || r.recovery.Newest.Incarnation != learned.Incarnation {
+		t.Errorf("membership=%+v err=%v, expected incarnation=%d", r.recovery.Newest, err, learned.Incarnation)
 	}
 }
 
@@ -291,9 +293,9 @@ func TestWitnessSelection(t *testing.T) {
 	nodes[10].Drained = true
 	nodes[5].Host = nodes[4].Host
 	cluster.Sites[1].Nodes[1].Drained = true
-	expected := witnessSet{local: []topology.NodeID{6, 7, 8, 0, 1, 2, 3}, remote: []topology.NodeID{topology.MakeNodeID(1, 2), topology.MakeNodeID(1, 0), topology.MakeNodeID(1, 3)}}
-	expected.substitutes = []topology.NodeID{5, 10, 11, topology.MakeNodeID(1, 1), topology.MakeNodeID(1, 4), topology.MakeNodeID(1, 5)}
-	if selected := selectWitnesses(cluster, 4, 4); fmt.Sprint(selected) != fmt.Sprint(expected) {
+	expected := recovery.WitnessSet{Local: []topology.NodeID{6, 7, 8, 0, 1, 2, 3}, Remote: []topology.NodeID{topology.MakeNodeID(1, 2), topology.MakeNodeID(1, 0), topology.MakeNodeID(1, 3)}}
+	expected.Substitutes = []topology.NodeID{5, 10, 11, topology.MakeNodeID(1, 1), topology.MakeNodeID(1, 4), topology.MakeNodeID(1, 5)}
+	if selected := recovery.SelectWitnesses(cluster, 4, 4); fmt.Sprint(selected) != fmt.Sprint(expected) {
 		t.Errorf("witnesses=%v, expected %v", selected, expected)
 	}
 }
@@ -301,9 +303,9 @@ func TestWitnessSelection(t *testing.T) {
 func TestWitnessQuorumsIntersect(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		nodes := []topology.NodeID{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}[:rapid.IntRange(2, 10).Draw(t, "count")]
-		set := witnessSet{local: nodes}
+		set := recovery.WitnessSet{Local: nodes}
 		if rapid.Bool().Draw(t, "isRemote") {
-			set = witnessSet{local: []topology.NodeID{10, 11}, remote: nodes}
+			set = recovery.WitnessSet{Local: []topology.NodeID{10, 11}, Remote: nodes}
 		}
 		drawQuorum := func(isQuorum func(func(topology.NodeID) bool) bool) (quorum []topology.NodeID) {
 			order := rapid.Permutation(nodes).Draw(t, "order")
@@ -312,8 +314,8 @@ func TestWitnessQuorumsIntersect(t *testing.T) {
 			}
 			return quorum
 		}
-		written := drawQuorum(set.hasWriteQuorum)
-		read := drawQuorum(func(isMember func(topology.NodeID) bool) bool { return set.hasReadQuorum(isMember, isMember) })
+		written := drawQuorum(set.HasWriteQuorum)
+		read := drawQuorum(func(isMember func(topology.NodeID) bool) bool { return set.HasReadQuorum(isMember, isMember) })
 		if !slices.ContainsFunc(read, func(id topology.NodeID) bool { return slices.Contains(written, id) }) {
 			t.Fatalf("read=%v and written=%v of set=%v are disjoint", read, written, set)
 		}
@@ -323,11 +325,11 @@ func TestWitnessQuorumsIntersect(t *testing.T) {
 func TestWitnessRecordLeavesAnAbandonedFork(t *testing.T) {
 	manager := startTestSite(t, 3, 1).nodes[3].manager
 	known := manager.witness.getEvidence(0)
-	report := func(term, indexOffset uint64, version uint32) evidence {
-		return evidence{
+	report := func(term, indexOffset uint64, version uint32) recovery.Evidence {
+		return recovery.Evidence{
 			Incarnation: known.Incarnation, HasServed: true,
-			Committed:  position{Term: term, Index: known.Committed.Index + indexOffset},
-			Membership: membership{Version: version, Voters: []memberID{1, 2, 3}},
+			Committed:  group.Position{Term: term, Index: known.Committed.Index + indexOffset},
+			Membership: group.Membership{Version: version, Voters: []group.MemberID{1, 2, 3}},
 		}
 	}
 	fork, expected := report(9, 5, 3), report(2, 50, 1)
@@ -345,7 +347,7 @@ func TestElectionFollowsTheWaitForAStoppedWitnessAtOnce(t *testing.T) {
 	}
 	s.nodes[1].start()
 	s.nodes[2].start()
-	s.waitForCommit(witnessTimeout+electionTimeout, 0)
+	s.waitForCommit(recovery.WitnessTimeout+electionTimeout, 0)
 }
 
 // The same three disks would serve without that spare, so its lack of a record is no evidence.
@@ -383,11 +385,11 @@ func TestLaggingVoterThatKeptRunningConfirmsAWatermark(t *testing.T) {
 	s.nodes[3].kill()
 	s.commitWithoutNode2()
 	s.nodes[1].start()
-	s.waitForCommit(witnessTimeout+2*electionTimeout, 0)
+	s.waitForCommit(recovery.WitnessTimeout+2*electionTimeout, 0)
 }
 
-// The wiped founder polls the restored voters, and so knows their last commit.
-func TestWipedFounderDoesNotEchoTheVotersAsTheirWitness(t *testing.T) {
+// The wiped initial node polls the restored voters, and so knows their last commit.
+func TestWipedInitialVoterDoesNotEchoTheVotersAsTheirWitness(t *testing.T) {
 	s := startTestSite(t, 3, 1)
 	s.nodes[2].crash()
 	s.waitForVoters(20*time.Second, 0, 1, 3)
@@ -416,7 +418,7 @@ func TestSpareIsNotNewToADiskOfAnEarlierFormat(t *testing.T) {
 	s.isDropped = func(topology.NodeID, topology.NodeID, *envelope) bool { return true }
 	s.startAll()
 	for _, node := range s.nodes[:3] {
-		node.manager.findReplica(0).recovery.witnessedNodeCount = 0 // As loaded from format 3.
+		node.manager.findReplica(0).recovery.WitnessedNodeCount = 0 // As loaded from format 3.
 	}
 	s.isDropped = nil
 	s.requireNoLeader(3 * time.Second)

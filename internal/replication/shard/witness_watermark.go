@@ -5,6 +5,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 // Each witness record has a watermark with its commit point. Those of the replicas cannot replace it, because they
@@ -27,8 +28,8 @@ func (record witnessRecord) getWatermark() watermark {
 	return watermark{Incarnation: known.Incarnation, HasServed: known.HasServed, Committed: known.Committed, Records: known.Records}
 }
 
-func (stored watermark) getEvidence() evidence {
-	return evidence{Incarnation: stored.Incarnation, HasServed: stored.HasServed, Committed: stored.Committed, Records: stored.Records}
+func (stored watermark) getEvidence() recovery.Evidence {
+	return recovery.Evidence{Incarnation: stored.Incarnation, HasServed: stored.HasServed, Committed: stored.Committed, Records: stored.Records}
 }
 
 // deferWitnessWatermark follows a report or a succession. The evidence that a halt saves gets none: it belongs to the
@@ -45,15 +46,15 @@ func (m *ReplicaManager) storeDurableWitnessWatermarks() {
 }
 
 // loadWatermarkEvidence returns the commit point in the watermarks of shard's witness record and of a former replica.
-func (m *ReplicaManager) loadWatermarkEvidence(shard topology.ShardID) evidence {
+func (m *ReplicaManager) loadWatermarkEvidence(shard topology.ShardID) recovery.Evidence {
 	if failpoint.IsEnabled("witness_watermark_ignored") {
-		return evidence{}
+		return recovery.Evidence{}
 	}
 	reported := decodeWatermark(m.getWitnessWatermarkSlot(shard)).getEvidence()
-	if r := m.findReplica(shard); shard.GetSiteIndex() == m.config.Node.GetSiteIndex() && (r == nil || r.phase > phaseDiverged) {
+	if r := m.findReplica(shard); shard.GetSiteIndex() == m.config.Node.GetSiteIndex() && (r == nil || r.recovery.Phase > recovery.PhaseDiverged) {
 		// The node may have been a voter since its last report. If that report is later, a vouch may have given the replica up.
-		if former := m.loadWatermark(shard); !former.Committed.isBefore(reported.Committed) {
-			return reported.merge(former.getEvidence())
+		if former := m.loadWatermark(shard); !former.Committed.IsBefore(reported.Committed) {
+			return reported.Merge(former.getEvidence())
 		}
 	}
 	return reported
@@ -72,16 +73,16 @@ func (m *ReplicaManager) checkWitnessWatermark(record witnessRecord) {
 	slot, own := m.getWitnessWatermarkSlot(record.Shard), record.Evidence
 	loaded, isRemote := decodeWatermark(slot), record.Shard.GetSiteIndex() != m.config.Node.GetSiteIndex()
 	synced := m.loadWatermarkEvidence(record.Shard)
-	latest := own.merge(synced)
+	latest := own.Merge(synced)
 	// The only record of a shard of this site can be on the last directory that the remedy for a halt returns.
-	lacksProof := isRemote && latest.getPoint() != synced.getPoint() && slices.ContainsFunc(m.replicas, (*replica).isMarkedOld)
+	lacksProof := isRemote && latest.GetPoint() != synced.GetPoint() && slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.recovery.IsMarkedOld() })
 	switch {
-	case lacksProof || loaded == passedOnWatermark || areDifferentIncarnations(synced.Incarnation, own.Incarnation):
+	case lacksProof || loaded == passedOnWatermark || recovery.AreDifferentIncarnations(synced.Incarnation, own.Incarnation):
 		if !record.IsOutdated {
 			record.IsOutdated = true
 			m.replaceWitnessRecord(record)
 		}
-	case latest.getPoint() != own.getPoint():
+	case latest.GetPoint() != own.GetPoint():
 		// The membership stays old until the next report, but a log that reaches the commit point has every change before it.
 		m.extendWitnessRecord(record, latest, record.IsOutdated)
 	case isRemote && !record.IsOutdated: // A record of this site may be a halt's evidence.

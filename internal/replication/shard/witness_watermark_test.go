@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -44,35 +45,35 @@ func TestSurvivingWatermarkOfAPromotedSpareHaltsRestoredVoters(t *testing.T) {
 
 // The spare is not one of the first maxLocalWitnesses nodes, so its snapshot has neither a replica nor a record.
 func TestWatermarkOfAPromotedSpareWithoutARecordHaltsRestoredVoters(t *testing.T) {
-	s := newTestSite(t, 1, newTestCluster(maxLocalWitnesses, 1, 3))
+	s := newTestSite(t, 1, newTestCluster(recovery.MaxLocalWitnesses, 1, 3))
 	s.writeInterval = 200 * time.Millisecond
 	s.startAll()
 	s.runFor(3 * reportInterval)
 	snapshots := s.cloneDisks()
 	s.setDrained(2, true)
-	s.waitForVoters(20*time.Second, 0, 1, maxLocalWitnesses)
-	s.nodes[maxLocalWitnesses].restartWith(s.nodes[maxLocalWitnesses].fs) // Erases the watermarks of the reports during the drain.
+	s.waitForVoters(20*time.Second, 0, 1, recovery.MaxLocalWitnesses)
+	s.nodes[recovery.MaxLocalWitnesses].restartWith(s.nodes[recovery.MaxLocalWitnesses].fs) // Erases the watermarks of the reports during the drain.
 	s.runFor(2 * time.Second)
 	s.restoreDisksAndRebootAllButLast(snapshots)
 	s.setDrained(2, false)
 	s.startAll()
-	if s.runFor(3 * time.Second); !s.nodes[0].manager.findReplica(0).isHalted() {
+	if s.runFor(3 * time.Second); !s.nodes[0].manager.findReplica(0).recovery.IsHalted() {
 		t.Errorf("shard 0 is not halted on old disks\n%s", s.describe())
 	}
 }
 
 // The witnesses of shard 0 are down when node 2 is replaced, so an initial node that gets no reports becomes a voter.
 func TestWatermarkOfAPromotedInitialNodeHaltsRestoredVoters(t *testing.T) {
-	s := newTestSite(t, 1, newTestCluster(maxLocalWitnesses+4, 0, 3))
+	s := newTestSite(t, 1, newTestCluster(recovery.MaxLocalWitnesses+4, 0, 3))
 	s.writeInterval = 200 * time.Millisecond
 	s.startAll()
 	s.runFor(3 * reportInterval)
-	snapshots, promoted := s.cloneDisks(), s.nodes[maxLocalWitnesses]
-	for _, node := range s.nodes[2:maxLocalWitnesses] {
+	snapshots, promoted := s.cloneDisks(), s.nodes[recovery.MaxLocalWitnesses]
+	for _, node := range s.nodes[2:recovery.MaxLocalWitnesses] {
 		node.kill()
 	}
 	s.waitUntil(time.Minute, "a replacement is selected", func() bool { return promoted.manager.findReplica(0) != nil })
-	for _, node := range s.nodes[3:maxLocalWitnesses] {
+	for _, node := range s.nodes[3:recovery.MaxLocalWitnesses] {
 		node.start()
 	}
 	s.waitForVoters(time.Minute, 0, 1, promoted.id)

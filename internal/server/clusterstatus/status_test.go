@@ -53,6 +53,16 @@ func TestEachFaultOfAShardLeadsToItsRunbookSection(t *testing.T) {
 		"stopped halted-shard In a new":      func(r *protocol.ReplicaStatus) { r.Role, r.LastIndex = "recovering", 0 },
 		"stopped node-that-is-not-ready":     func(r *protocol.ReplicaStatus) { r.Role = "candidate" },
 		"degraded node-that-is-not-ready":    func(r *protocol.ReplicaStatus) { r.HealthyVoterCount = 2 },
+		"stopped damaged-disks":              func(r *protocol.ReplicaStatus) { r.IsHalted, r.Problem = true, "the log is damaged" },
+		"stopped two-dead-machines":          func(r *protocol.ReplicaStatus) { r.Role, r.Problem = "recovering", "two voters have empty disks" },
+		"stopped recover-and-settle Unless it is running, run `escrowd cluster recover --site iad`": func(r *protocol.ReplicaStatus) {
+			r.Phase = protocol.PhaseCopying
+		},
+		"degraded recover-and-settle Stop the retired machines": func(r *protocol.ReplicaStatus) { r.Phase = protocol.PhaseFrozen },
+		"serving lagging-copy": func(r *protocol.ReplicaStatus) { r.Copy = &protocol.CopyStatus{Lag: maxCopyLag + 1} },
+		"serving diverged-copy Keep that copy": func(r *protocol.ReplicaStatus) {
+			r.Copy = &protocol.CopyStatus{Lag: time.Hour, DivergedHolders: []topology.NodeID{0}}
+		},
 	} {
 		reports := makeHealthyReports(cluster)
 		for index := range 3 {
@@ -63,6 +73,16 @@ func TestEachFaultOfAShardLeadsToItsRunbookSection(t *testing.T) {
 			!strings.HasPrefix(status.Shards[3].State+" "+status.Findings[0].Runbook+" "+status.Findings[0].Action, expected) {
 			t.Errorf("state=%s findings=%+v: expected %q for iad/0", status.Shards[3].State, status.Findings, expected)
 		}
+	}
+}
+
+func TestCopyWithinItsLagLimitIsNoFinding(t *testing.T) {
+	cluster := apitest.NewCluster(3, "fra", "iad")
+	reports := makeHealthyReports(cluster)
+	reports[0].Replicas[0].Copy = &protocol.CopyStatus{HasHolder: true, Holder: topology.MakeNodeID(1, 2), Lag: maxCopyLag, LagBytes: 7}
+	status, expected := summarizeReports(cluster, reports), api.CopyStatus{Holder: "iad-2", LagMillis: maxCopyLag.Milliseconds(), LagBytes: 7}
+	if actual := status.Shards[0].Copy; len(status.Findings) != 0 || actual == nil || *actual != expected {
+		t.Errorf("copy=%+v findings=%+v: expected copy=%+v and no finding", actual, status.Findings, expected)
 	}
 }
 

@@ -48,7 +48,7 @@ type Dashboard struct {
 	config  Config
 	reports reportCache
 	ranking poolRanking
-	names   nameScanner
+	catalog catalogSorter
 }
 
 // New returns the dashboard of one node.
@@ -56,6 +56,6 @@ func New(config Config) *Dashboard {
 	return &Dashboard{
 		config:  config,
 		reports: reportCache{credentials: config.Credentials, sources: map[string]*reportSource{}},
-		names:   nameScanner{listPools: config.View.ListPools},
+		catalog: catalogSorter{listPools: config.View.ListPools},
 	}
 }

@@ -141,25 +141,6 @@ func TestWaitsAreWeightedByRate(t *testing.T) {
 	}
 }
 
-func TestLargeClusterIsScannedRarely(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var scanCount atomic.Int64
-		scanner := nameScanner{listPools: func(poolview.PoolFilter) poolview.PoolPage {
-			scanCount.Add(1)
-			return poolview.PoolPage{Pools: make([]poolview.PoolStatus, 20_000)}
-		}}
-		for range 300 {
-			if nameCount := len(scanner.getScan(200).names); nameCount != 20_000 {
-				t.Fatalf("got nameCount=%d", nameCount)
-			}
-			time.Sleep(time.Second)
-		}
-		if scanCount.Load() != 2 {
-			t.Errorf("got scanCount=%d in 300 s", scanCount.Load())
-		}
-	})
-}
-
 func TestIdlePoolsFollowBusyOnesInTheOrderOfTheirPeaks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var ranking poolRanking
@@ -182,18 +163,16 @@ func TestSoldOutPoolRanksBeforeIdleOnesAfterASiteReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		soldOut := poolview.PoolStatus{Name: "sold-out", Limit: 10, Allocated: 10, Complete: true}
 		var page poolview.PoolPage
-		scanner := nameScanner{listPools: func(poolview.PoolFilter) poolview.PoolPage { return page }}
+		sorter := catalogSorter{listPools: func(poolview.PoolFilter) poolview.PoolPage { return page }}
 		for _, page = range []poolview.PoolPage{
 			{Pools: []poolview.PoolStatus{{Name: "idle", Limit: 900}, soldOut}},
 			{Pools: []poolview.PoolStatus{{Name: "idle", Limit: 900, Allocated: 500, Complete: true}, soldOut}, Complete: true},
 			{IsOverloaded: true},
 		} {
-			scanner.getScan(1)
-			synctest.Wait()
-			if names := scanner.getScan(1).names; !slices.Equal(names, []string{"sold-out", "idle"}) {
+			if names := sorter.getCatalog().names; !slices.Equal(names, []string{"sold-out", "idle"}) {
 				t.Errorf("page=%+v: got names=%q, expected the sold-out one first", page, names)
 			}
-			time.Sleep(2 * minScanInterval)
+			time.Sleep(catalogLifetime)
 		}
 	})
 }
@@ -232,4 +211,23 @@ func TestExactMatchPrecedesBusierPools(t *testing.T) {
 	if expected := []string{"show-2", "show-21", "show-20"}; !slices.Equal(names, expected) {
 		t.Errorf("got names=%q, expected %q", names, expected)
 	}
+}
+
+func TestViewersShareOneListOfTheTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listCount := 0
+		sorter := catalogSorter{listPools: func(poolview.PoolFilter) poolview.PoolPage {
+			listCount++
+			return poolview.PoolPage{Pools: []poolview.PoolStatus{{Name: "idle"}, {Name: "show", AttemptRate: 7}}}
+		}}
+		for range 30 {
+			if sorted := sorter.getCatalog(); len(sorted.names) != 2 || len(sorted.rates) != 1 || sorted.rates["show"] != 7 {
+				t.Fatalf("got catalog=%+v", sorted)
+			}
+			time.Sleep(catalogLifetime / 10)
+		}
+		if listCount != 3 {
+			t.Errorf("got listCount=%d, expected 3", listCount)
+		}
+	})
 }

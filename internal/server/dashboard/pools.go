@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 )
 
 const poolPageSize = 8
@@ -14,12 +13,11 @@ const poolPageSize = 8
 type Pools struct {
 	Pools []Pool `json:"pools"`
 	// Page counts from 0.
-	Page      int `json:"page"`
-	PageCount int `json:"page_count"`
-	// MatchCount can lack the idle pools that were created in the last ScanAgeSeconds.
-	MatchCount     int     `json:"match_count"`
-	ScanAgeSeconds float64 `json:"scan_age_s"`
-	IsScanComplete bool    `json:"scan_complete"`
+	Page       int `json:"page"`
+	PageCount  int `json:"page_count"`
+	MatchCount int `json:"match_count"`
+	// IsComplete is false if pools may be missing.
+	IsComplete bool `json:"complete"`
 }
 
 // Pool holds a pool's current figures, as far as this node can read them.
@@ -47,12 +45,9 @@ type PoolShare struct {
 
 // GetPools returns the page that is nearest to pageIndex. The filter ignores case, and spaces around it.
 func (dashboard *Dashboard) GetPools(filter string, pageIndex int) Pools {
-	scan := dashboard.names.getScan(len(dashboard.config.GetCluster().ListShards()))
-	names := selectNames(dashboard.ranking.rankPools(dashboard.config.View.ListBusiestPools()), scan.names, filter)
-	document := Pools{
-		PageCount: max(1, (len(names)+poolPageSize-1)/poolPageSize), MatchCount: len(names),
-		ScanAgeSeconds: time.Since(scan.endedAt).Seconds(), IsScanComplete: scan.isComplete,
-	}
+	sorted := dashboard.catalog.getCatalog()
+	names := selectNames(dashboard.ranking.rankPools(sorted.rates), sorted.names, filter)
+	document := Pools{PageCount: max(1, (len(names)+poolPageSize-1)/poolPageSize), MatchCount: len(names), IsComplete: sorted.isComplete}
 	document.Page = min(max(pageIndex, 0), document.PageCount-1)
 	names = names[document.Page*poolPageSize:]
 	names = names[:min(len(names), poolPageSize)]

@@ -1,7 +1,6 @@
 package disaster
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -30,13 +29,6 @@ type Backup struct {
 	fs       disk.FS
 	executor disk.QueueExecutor
 	copies   map[protocol.CopyID]*offsite.Copy
-}
-
-// BackupResult describes one pass over the shards.
-type BackupResult struct {
-	// ShardCount counts the shards whose backup has all that they had committed when the pass began.
-	ShardCount int   `json:"shards"`
-	AddedBytes int64 `json:"added_bytes"`
 }
 
 // CreateBackup is OpenBackup for a directory that need not hold a backup yet.
@@ -118,72 +110,4 @@ func (b *Backup) ListSources(cluster *topology.Cluster, shards []topology.ShardI
 		}})
 	}
 	return sources, err
-}
-
-// ErrBackupIncomplete means that a later pass may succeed. What the other shards have added is synced.
-var ErrBackupIncomplete = errors.New("the backup is incomplete")
-
-// UpdateBackup appends what the shards have committed since the last pass. A recovery needs no consistent cut.
-func (c *Coordinator) UpdateBackup(backup *Backup) (result BackupResult, err error) {
-	var tasks []*task
-	var writers []*backupWriter
-	for _, shard := range c.Cluster.ListShards() {
-		target, err := backup.openCopy(protocol.CopyID{Shard: shard, RecoveryNumber: c.Cluster.GetRecoveryNumber(shard)})
-		if err != nil {
-			return result, err
-		}
-		writer := &backupWriter{Coordinator: c, backup: backup, target: target, result: &result}
-		writers, tasks = append(writers, writer), append(tasks, &task{shard: shard, request: writer.makeRequest(), handleReport: writer.handleReport})
-	}
-	var readErr error
-	if len(c.nodes) == 0 {
-		readErr = c.surveyNodes(false)
-	}
-	if len(c.nodes) > 0 { // Each shard checks its own incarnation.
-		readErr = c.runTasks(tasks)
-	}
-	for _, writer := range writers {
-		readErr, err = cmp.Or(writer.mismatchErr, readErr), cmp.Or(err, backup.syncCopy(writer.target))
-	}
-	if err == nil && readErr != nil {
-		c.nodes, err = nil, fmt.Errorf("%w: %w", ErrBackupIncomplete, readErr)
-	}
-	return result, err
-}
-
-// backupWriter takes one shard through a pass.
-type backupWriter struct {
-	*Coordinator
-	backup         *Backup
-	target         *offsite.Copy
-	requiredLength int64
-	result         *BackupResult
-	mismatchErr    error
-}
-
-func (w *backupWriter) makeRequest() protocol.RecoveryRequest {
-	received := protocol.StoredCopy{ID: w.target.GetState().ID, End: w.target.GetReceivedEnd()}
-	return protocol.RecoveryRequest{Step: protocol.RecoveryStepReadUpdate, Log: received.DescribeLog(), CompactedGeneration: w.target.GetCompactedGeneration()}
-}
-
-func (w *backupWriter) handleReport(current *task, report *protocol.RecoveryReport) error {
-	update := report.Update
-	if update == nil {
-		w.mismatchErr = w.makeError(current, "the backup has commits that the shard lacks, and stays unchanged; if a repeat says so too, see docs/runbook.md#diverged-copy")
-		return nil
-	}
-	if err := w.target.ApplyUpdate(update); err != nil {
-		return err
-	}
-	w.backup.executor.Drain()
-	w.result.AddedBytes += int64(len(update.Chunk))
-	if w.requiredLength = cmp.Or(w.requiredLength, update.CommittedLength); update.End.Length < w.requiredLength {
-		current.request = w.makeRequest()
-	} else {
-		w.result.ShardCount++
-	}
-	if update.End.Length-w.target.GetState().End.Length >= backupSyncBytes {
-		return w.backup.syncCopy(w.target)
-	}
-	return nil
 }

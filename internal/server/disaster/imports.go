@@ -46,16 +46,11 @@ func newImport(shard topology.ShardID, calls ...RecordedCall) *plannedImport {
 	return planned
 }
 
-// hasUnknownExpiry reports whether a hold may have expired although its record does not show that.
-func (planned *plannedImport) hasUnknownExpiry() bool {
-	return slices.ContainsFunc(planned.Calls, func(call protocol.ImportedCall) bool {
-		return call.Request.TTLMillis > 0 && call.GetExpiryMillis() == 0
-	})
-}
-
 // rankCall orders the writes on an id so that each can succeed, whatever the order of the file.
 func rankCall(call RecordedCall) int {
 	switch request := &call.Request; {
+	case request.Operation == protocol.OperationAdjust && request.Query != nil: // The origin has reported its claim number.
+		return -1
 	case isDecision(request):
 		return 0
 	case call.IsUncertain():
@@ -181,45 +176,10 @@ func (s *settlement) checkOwnGrants() error {
 	return err
 }
 
-// planHolds adds an import without calls for each other inherited hold.
-func (s *settlement) planHolds(imports []*plannedImport) ([]*plannedImport, error) {
-	isPlanned := map[string]bool{}
-	for _, planned := range imports {
-		isPlanned[planned.ID] = true
-	}
-	err := s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepListHolds, func(current *task, report *protocol.RecoveryReport) error {
-		for _, id := range slices.DeleteFunc(report.HoldIDs, func(id string) bool { return isPlanned[id] }) {
-			imports = append(imports, &plannedImport{Import: protocol.Import{ID: id}, shard: current.shard})
-		}
-		current.requestNextPage(protocol.RecoveryStepListHolds, report)
-		return nil
-	}))
-	return imports, err
-}
-
 func (current *task) requestNextPage(step protocol.RecoveryStep, report *protocol.RecoveryReport) {
 	if report.NextCursor != "" {
 		current.request = protocol.RecoveryRequest{Step: step, Cursor: report.NextCursor}
 	}
-}
-
-// matchClaims gives both parts of each raise the claim number under which a repeat of the call finds the mint.
-func (s *settlement) matchClaims(imports []*plannedImport) error {
-	var mints, claims []*plannedImport
-	for _, planned := range imports {
-		if planned.claim != nil {
-			mints, claims = append(mints, planned), append(claims, planned.claim)
-		}
-	}
-	for _, parts := range [][2][]*plannedImport{{claims, mints}, {mints, claims}} {
-		if err := s.sendImports(parts[0], true); err != nil {
-			return err
-		}
-		for index, source := range parts[0] {
-			parts[1][index].Calls[0].Request.Query = &protocol.Query{Claim: source.result.Claim}
-		}
-	}
-	return nil
 }
 
 // sendImports sets the results. It fails if any has a conflict.

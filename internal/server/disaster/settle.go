@@ -1,11 +1,11 @@
 package disaster
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -58,6 +58,12 @@ func (s *settlement) isFrozen(shard topology.ShardID) bool {
 	return found
 }
 
+// findFrozenHome reports whether a retired incarnation of its home may have decided id.
+func (s *settlement) findFrozenHome(id string) (home topology.ShardID, isFrozen bool) {
+	home, err := s.Cluster.GetHomeShard(id)
+	return home, err == nil && s.isFrozen(home) && !strings.HasPrefix(id, s.Cluster.FormatIDPrefix(home))
+}
+
 // Settle ends the quarantine of every pool. It changes nothing until a dry run has found no conflict and no deficit.
 func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 	s := &settlement{Coordinator: c, options: options}
@@ -69,7 +75,7 @@ func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 		return s.result, err
 	}
 	for _, runStep := range []func() error{
-		func() error { return s.sendImports(imports, false) },
+		func() error { return s.commitImports(imports) },
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepSeal, nil)) },
 		s.pollShards, s.checkDeficits, s.settlePools,
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepActivate, nil)) },
@@ -79,6 +85,22 @@ func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 		}
 	}
 	return s.result, nil
+}
+
+// commitImports saves the plan's expiries before the releases and raises, after which a repeat would not plan them.
+func (s *settlement) commitImports(imports []*plannedImport) error {
+	var first, second []*plannedImport
+	for _, planned := range imports {
+		if planned.ID == "" || planned.HoldAction == protocol.HoldExpire {
+			first = append(first, planned)
+		} else {
+			second = append(second, planned)
+		}
+	}
+	if err := s.sendImports(first, false); err != nil {
+		return err
+	}
+	return s.sendImports(second, false)
 }
 
 func (s *settlement) findFrozenShards() error {
@@ -105,18 +127,18 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 		return nil, err
 	}
 	creations := s.planCreations()
-	imports, err := s.planCalls(s.options.Calls)
+	raises, deletedPoolClaims, err := s.listMintedRaises()
+	if err != nil {
+		return nil, err
+	}
+	imports, err := s.planCalls(append(slices.Clip(s.options.Calls), raises...))
 	if err == nil {
-		imports, err = s.planHolds(append(creations, imports...))
+		imports, err = s.planHolds(slices.Concat(creations, deletedPoolClaims, imports))
 	}
 	if err == nil {
 		err = s.checkOwnGrants()
 	}
-	if s.options.AssumesSold {
-		for _, planned := range imports {
-			planned.HoldAction = protocol.HoldConfirm
-		}
-	}
+	s.selectHoldActions(imports)
 	if err == nil {
 		err = s.matchClaims(imports)
 	}
@@ -140,38 +162,10 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 			s.getPool(item.Pool).importedUnits += item.Quantity
 		}
 	}
+	s.limitRestarts(imports)
 	imports = append(imports, s.selectSpentRaises(optional)...)
 	s.expireResoldHolds(imports)
 	return append(imports, s.planSurpluses()...), s.checkDeficits()
-}
-
-// selectSpentRaises covers deficits with the raises that had no response, and that the lost commits may have minted.
-func (s *settlement) selectSpentRaises(optional []*plannedImport) (selected []*plannedImport) {
-	for _, mint := range optional {
-		if pool := s.getPool(mint.Calls[0].Request.Pool); mint.claim != nil && mint.claim.result.Conflict == "" && mint.result.AddedCount > 0 && pool.getSurplus() < 0 {
-			pool.importedUnits += mint.Calls[0].Request.Quantity
-			selected = append(selected, mint.claim, mint)
-		}
-	}
-	return selected
-}
-
-// expireResoldHolds covers deficits with the holds that may have expired in the lost commits, the earliest first.
-func (s *settlement) expireResoldHolds(imports []*plannedImport) {
-	holds := slices.DeleteFunc(slices.Clone(imports), func(planned *plannedImport) bool {
-		return planned.result.HeldUntilMillis == 0 || !s.options.AssumesSold && !planned.hasUnknownExpiry()
-	})
-	slices.SortStableFunc(holds, func(left, right *plannedImport) int {
-		return cmp.Compare(left.result.HeldUntilMillis, right.result.HeldUntilMillis)
-	})
-	for _, hold := range holds {
-		if slices.ContainsFunc(hold.result.Items, func(item protocol.Item) bool { return item.Remaining > 0 && s.getPool(item.Pool).getSurplus() < 0 }) {
-			hold.HoldAction = protocol.HoldExpire
-			for _, item := range hold.result.Items {
-				s.getPool(item.Pool).importedUnits += item.Remaining
-			}
-		}
-	}
 }
 
 // planSurpluses completes the result, and returns the operator's grants.

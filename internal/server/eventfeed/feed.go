@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/poolview"
@@ -35,7 +36,7 @@ type Feed struct {
 // Query selects a page.
 type Query struct {
 	SiteIndex int
-	// Cursor is "" for the beginning.
+	// Cursor is "" for the beginning, and api.CursorNow for the end.
 	Cursor string
 	Limit  int
 	// WaitTime is the longest wait for a first event.
@@ -65,12 +66,15 @@ func New(backend poolview.Backend, ownSiteIndex int) *Feed {
 	return &Feed{backend: poolview.NewMapTracker(backend, 0), ownSiteIndex: ownSiteIndex, reads: map[readKey]*shardRead{}}
 }
 
-// ReadPage returns the events after the query's cursor, or ErrInvalidCursor. Closing stop ends the wait early.
+// ReadPage returns the events after the query's cursor, ErrInvalidCursor or ErrEndUnknown. Closing stop ends the wait early.
 func (feed *Feed) ReadPage(query Query, stop <-chan struct{}) (Page, error) {
 	cluster := feed.backend.Backend.GetCluster()
 	scope := cluster.ID + "\x00" + cluster.Sites[query.SiteIndex].Name
 	positions, err := parseCursor(scope, query.Cursor)
 	builder := pageBuilder{feed: feed, query: query, positions: positions, notBefore: time.Now()}
+	if query.Cursor == api.CursorNow {
+		err = builder.seekEnd()
+	}
 	waitEnd := builder.notBefore.Add(query.WaitTime)
 	for interval := minPollInterval; err == nil; interval = min(2*interval, maxPollInterval) {
 		if err = builder.readSite(); err != nil || len(builder.Events) > 0 || time.Until(waitEnd) <= 0 {

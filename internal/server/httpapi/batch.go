@@ -9,10 +9,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 const (
+	batchPath = "/v1/batch"
 	// streamLinger is how long the first results of a streamed batch wait for the others. Most
 	// batches finish within it and are sent in one write.
 	streamLinger = 500 * time.Microsecond
@@ -20,6 +22,9 @@ const (
 	// item from a paused node.
 	heartbeatInterval = 100 * time.Millisecond
 )
+
+// errItemShed is the error of a valid item for whose class the server has no room.
+var errItemShed = errors.New(overloadedDetail)
 
 type invalidItem struct {
 	index int
@@ -67,7 +72,14 @@ func (batch *Batch) Recycle() {
 // ParseBatch returns the request's batch, or rejects the request and returns nil.
 func (front *Frontend) ParseBatch(exchange *Exchange) *Batch {
 	batch := batchPool.Get().(*Batch)
-	if err := exchange.decoder.parseBatch(exchange.getBody(), batch.addItem); err != nil {
+	hasOrderRoom := front.getRoom(admission.ClassOrder) > 0
+	addItem := func(request protocol.Request, err error) {
+		if err == nil && !hasOrderRoom && request.Operation.GetClass() != admission.ClassCompletion {
+			err = errItemShed
+		}
+		batch.addItem(request, err)
+	}
+	if err := exchange.decoder.parseBatch(exchange.getBody(), addItem); err != nil {
 		problem := problemInvalidRequest
 		if errors.Is(err, errBatchTooLarge) {
 			problem = problemTooLarge
@@ -161,8 +173,13 @@ func appendResultHeader(output []byte, status int, isReplayed bool, grantState s
 }
 
 func (front *Frontend) appendInvalidResult(output []byte, err error) []byte {
-	front.countRejection(problemInvalidRequest)
-	return append(problemInvalidRequest.appendDocument(append(output, `"status":400,"body":`...), err.Error()), '}')
+	problem := problemInvalidRequest
+	if errors.Is(err, errItemShed) {
+		problem = problemOverloaded
+		front.shedCounts[shedRequestLimit].Add(1)
+	}
+	front.countRejection(problem)
+	return append(problem.appendDocument(appendResultHeader(output, problem.status, false, ""), err.Error()), '}')
 }
 
 // StreamBatch writes one line per item in order of completion, so that a slow item delays no other.

@@ -40,11 +40,6 @@ func (listener countingListener) Accept() (net.Conn, error) {
 	}
 }
 
-// wrapListener returns the listener that serveListener expects, before any TLS.
-func (front *Frontend) wrapListener(socket *backlogMonitor, logger *slog.Logger) net.Listener {
-	return rawio.NewRetryingListener(countingListener{socket, front}, logger)
-}
-
 // limitConnections rejects the first request of a connection beyond the limit, whatever its route.
 func (front *Frontend) limitConnections(handleRequest fasthttp.RequestHandler) fasthttp.RequestHandler {
 	return func(request *fasthttp.RequestCtx) {

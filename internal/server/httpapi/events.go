@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/eventfeed"
 )
@@ -37,7 +39,11 @@ func (server *Server) handleEvents(exchange *Exchange) {
 	cluster := server.backend.GetCluster()
 	siteName := cluster.Sites[query.SiteIndex].Name
 	if err != nil {
-		server.Reject(exchange, problemInvalidRequest, fmt.Sprintf("cursor=%.*q with site=%s: %v", maxExcerptLength, query.Cursor, siteName, err))
+		problem := problemInvalidRequest
+		if errors.Is(err, eventfeed.ErrEndUnknown) {
+			problem = refusals[protocol.CodeHomeUnreachable].problem
+		}
+		server.Reject(exchange, problem, fmt.Sprintf("cursor=%.*q with site=%s: %v", maxExcerptLength, query.Cursor, siteName, err))
 		return
 	}
 	document := api.EventPage{Events: make([]api.Event, len(page.Events)), NextCursor: page.NextCursor, Complete: page.Complete}
@@ -45,10 +51,7 @@ func (server *Server) handleEvents(exchange *Exchange) {
 	for index, event := range page.Events {
 		eventID = strconv.AppendInt(append(append(eventID[:0], siteName...), '/'), int64(event.Shard.GetIndex()), 10)
 		eventID = strconv.AppendUint(append(eventID, ':'), event.Position, 10)
-		document.Events[index] = api.Event{
-			EventID: string(eventID), Type: event.Type.String(), Time: time.UnixMilli(event.TimeMillis).UTC(),
-			Pool: event.Pool, Quantity: event.Quantity, GrantID: event.GrantID, ID: event.ChangeID,
-		}
+		document.Events[index] = convertEvent(string(eventID), event.Event)
 	}
 	exchange.writeDocument(document)
 }

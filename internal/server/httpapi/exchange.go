@@ -41,6 +41,8 @@ type Exchange struct {
 	bodyReader io.LimitedReader
 	// upload is nil unless the body exceeds smallBodySize.
 	upload *upload
+	// hasPassedQueue is set once the admission queue has admitted or refused the request.
+	hasPassedQueue bool
 	// readSlot is valid only on a route that has isLargeRead.
 	readSlot *readSlot
 	decoder  bodyDecoder
@@ -55,19 +57,23 @@ var exchangePool = sync.Pool{New: func() any { return new(Exchange) }}
 // AcquireExchange returns a pooled Exchange for request. The handler must call ReleaseExchange before it returns.
 func AcquireExchange(request *fasthttp.RequestCtx) *Exchange {
 	exchange := exchangePool.Get().(*Exchange)
-	exchange.http = request
+	exchange.http, exchange.hasPassedQueue = request, false
 	return exchange
 }
 
 // ReleaseExchange frees the body's memory reservation and returns exchange to its pool.
 func (front *Frontend) ReleaseExchange(exchange *Exchange) {
 	front.releaseBody(exchange)
+	front.delayUnqueuedResponse(exchange)
 	exchange.http = nil
 	exchangePool.Put(exchange)
 }
 
 // GetRequestCtx returns the underlying request and response.
 func (exchange *Exchange) GetRequestCtx() *fasthttp.RequestCtx { return exchange.http }
+
+// GetParameter returns the route's decoded path parameter.
+func (exchange *Exchange) GetParameter() string { return exchange.parameter }
 
 // GetSocket returns the caller's TCP connection.
 func (exchange *Exchange) GetSocket() *rawio.Conn { return getSocket(exchange.http.Conn()) }

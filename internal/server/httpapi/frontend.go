@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"strings"
 	"sync"
@@ -15,6 +16,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
+
+	"github.com/escrowd/escrowd/internal/base/admission"
+	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
 const (
@@ -31,6 +35,13 @@ const (
 type Frontend struct {
 	http           *fasthttp.Server
 	countRejection func(*Problem)
+	queue          *admission.Queue
+	// getRoom is that of admission.NewQueue.
+	getRoom func(admission.Class) int
+	// acceptBarrier is valid unless barrierErr is set.
+	acceptBarrier *rawio.PollBarrier
+	barrierErr    error
+	pacer         *connectionPacer
 	// connectionLimit is the number of connections above which a new one gets 503 overloaded.
 	connectionLimit int
 	// socketCount counts each accepted socket until it is closed, also after fasthttp has passed it to a stream.
@@ -48,6 +59,11 @@ type Frontend struct {
 func NewFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*Problem), logger *slog.Logger) *Frontend {
 	front := &Frontend{countRejection: countRejection, connectionLimit: getConnectionLimit(logger)}
 	front.lifetime, front.endLifetime = context.WithCancel(context.Background())
+	front.pacer, front.getRoom = newConnectionPacer(), func(admission.Class) int { return math.MaxInt }
+	roundBarrier, roundErr := rawio.NewPollBarrier(front.lifetime)
+	acceptBarrier, acceptErr := rawio.NewPollBarrier(front.lifetime)
+	front.acceptBarrier, front.barrierErr = acceptBarrier, errors.Join(roundErr, acceptErr)
+	front.queue = admission.NewQueue(func(class admission.Class) int { return front.getRoom(class) }, roundBarrier.WaitForPoller)
 	front.http = &fasthttp.Server{
 		Handler:        supportHTTP10(front.limitConnections(handleRequest)),
 		ErrorHandler:   front.handleReadError,
@@ -74,8 +90,28 @@ func (front *Frontend) RegisterMetrics(registry prometheus.Registerer) {
 
 // ServePlaintext accepts connections from a TCP listener until DrainConnections, and then returns nil.
 func (front *Frontend) ServePlaintext(listener net.Listener, logger *slog.Logger) error {
+	return front.serveSocket(listener, nil, logger)
+}
+
+// serveSocket adds TLS unless config is nil.
+func (front *Frontend) serveSocket(listener net.Listener, config *tls.Config, logger *slog.Logger) error {
+	if front.barrierErr != nil {
+		return front.barrierErr
+	}
 	socket := newBacklogMonitor(listener)
-	return front.serveListener(front.wrapListener(socket, logger), socket, logger)
+	paced := &pacedListener{
+		Listener: rawio.NewRetryingListener(countingListener{socket, front}, logger),
+		pacer:    front.pacer, waitForPoller: front.acceptBarrier.WaitForPoller, shedCounts: &front.shedCounts, setBacklog: socket.SetBacklog,
+		isOverloaded: front.queue.IsOverloaded, policy: plaintextPolicy,
+	}
+	if config == nil {
+		return front.serveListener(paced, socket, logger)
+	}
+	paced.policy = tlsPolicy
+	if err := socket.SetBacklog(front.pacer.coreCount * tlsPolicy.burstBacklog); err != nil {
+		return err
+	}
+	return front.serveListener(tls.NewListener(paced, config), socket, logger)
 }
 
 // GetConnectionLimit returns the number of connections above which a new one is refused.

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -42,21 +43,28 @@ const emulatedHandshakeRate = 250
 
 func newFloodedListener(pacer *connectionPacer, interval time.Duration) (*pacedListener, *floodedListener) {
 	source := &floodedListener{interval: interval, lastArrival: time.Now()}
-	waitForIdleCore := func(time.Duration) { time.Sleep(time.Second / emulatedHandshakeRate) }
-	return &pacedListener{Listener: source, pacer: pacer, waitForIdleCore: waitForIdleCore, shedCounts: new(shedCounts)}, source
+	return newTestListener(source, pacer, func() { time.Sleep(time.Second / emulatedHandshakeRate) }), source
+}
+
+// newTestListener accepts one connection after each call of waitForPoller.
+func newTestListener(source net.Listener, pacer *connectionPacer, waitForPoller func()) *pacedListener {
+	pacer.coreCount = 1
+	return &pacedListener{
+		Listener: source, pacer: pacer, waitForPoller: waitForPoller, policy: acceptPolicy{acceptCount: 1}, shedCounts: new(shedCounts),
+		isOverloaded: func() bool { return false }, setBacklog: func(int) error { return nil },
+	}
 }
 
 // newOneCoreListener returns a flooded listener that is paced by the real scheduler.
 func newOneCoreListener(t *testing.T) *pacedListener {
 	previousCount := runtime.GOMAXPROCS(1)
 	t.Cleanup(func() { runtime.GOMAXPROCS(previousCount) })
-	waiter, err := newIdleWaiter(1)
+	barrier, err := rawio.NewPollBarrier(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(waiter.close)
 	listener, _ := newFloodedListener(newTestPacer(), 0)
-	listener.waitForIdleCore = waiter.waitForIdleCore
+	listener.waitForPoller, listener.policy = barrier.WaitForPoller, tlsPolicy
 	return listener
 }
 
@@ -94,9 +102,7 @@ func (socket queuedSocket) Close() error {
 func newTestPacer() *connectionPacer { return markSaturated(newConnectionPacer()) }
 
 func markSaturated(pacer *connectionPacer) *connectionPacer {
-	pacer.mutex.Lock()
-	defer pacer.mutex.Unlock()
-	pacer.sampledAt, pacer.utilization = time.Now().Add(time.Hour), 1
+	pacer.queuedAt.Store(new(time.Now().Add(time.Hour)))
 	return pacer
 }
 
@@ -117,17 +123,33 @@ func TestIdleCoreAcceptsWithoutARateLimit(t *testing.T) {
 	}
 }
 
-func TestSaturatedCoreAcceptsAtTheMinimumRate(t *testing.T) {
-	listener := newOneCoreListener(t)
-	go func() {
-		for t.Context().Err() == nil {
-			consumeCPU(time.Millisecond)
-			runtime.Gosched()
-		}
-	}()
-	if elapsed := measureAccepts(t, listener, minHandshakesPerCoreSecond); elapsed < time.Second/2 || elapsed > 5*time.Second {
-		t.Errorf("connectionCount=%d took elapsed=%v, expected about 1s", minHandshakesPerCoreSecond, elapsed)
+func TestAcceptRateFollowsTheLoad(t *testing.T) {
+	for _, test := range []struct {
+		passDuration  time.Duration
+		isOverloaded  bool
+		expectedCount int
+	}{{10 * time.Millisecond, false, 3200}, {10 * time.Millisecond, true, 100}, {500 * time.Millisecond, true, 52}} {
+		synctest.Test(t, func(t *testing.T) {
+			listener := newTestListener(&floodedListener{}, newTestPacer(), func() { time.Sleep(test.passDuration) })
+			listener.policy, listener.isOverloaded = plaintextPolicy, func() bool { return test.isOverloaded }
+			if elapsed := measureAccepts(t, listener, test.expectedCount); elapsed != time.Second {
+				t.Errorf("test=%+v took elapsed=%v, expected 1s", test, elapsed)
+			}
+		})
 	}
+}
+
+func TestBacklogIsShortOnlyWhileTheQueueIsStanding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, source := newFloodedListener(newTestPacer(), time.Millisecond)
+		var backlogs []int
+		listener.policy.burstBacklog, listener.setBacklog = 4096, func(count int) error { backlogs = append(backlogs, count); return nil }
+		measureAccepts(t, listener, 2*emulatedHandshakeRate)
+		source.interval = time.Second
+		if measureAccepts(t, listener, 2); !slices.Equal(backlogs, []int{backlogPerCore, 4096}) {
+			t.Errorf("backlogs=%v, expected %d and then 4096", backlogs, backlogPerCore)
+		}
+	})
 }
 
 func TestStandingQueueIsKeptShort(t *testing.T) {
@@ -199,29 +221,19 @@ func TestKnownBugStaleRequestsShedOtherCallersOfTheirAddress(t *testing.T) {
 	})
 }
 
-func TestIdleNodeShedsNoAddress(t *testing.T) {
-	pacer := newConnectionPacer()
-	for range 3 {
-		for range 2 * pacer.staleRequests.Burst() {
-			pacer.recordStaleRequest(firstAddress)
-		}
-		if _, isShed := pacer.shedAddresses.Load(firstAddress); isShed {
-			t.Fatalf("address=%s is shed at utilization=%.2f", firstAddress, pacer.getUtilization())
-		}
-		time.Sleep(utilizationInterval)
-	}
-	waitUntil(t, "a busy loop is measured", func() bool {
-		consumeCPU(utilizationInterval)
-		return pacer.getUtilization()*float64(pacer.coreCount) > 0.2
-	})
-}
-
-func TestWaitingForASharedCoreCountsAsUtilization(t *testing.T) {
-	listener, _ := newFloodedListener(newConnectionPacer(), 0)
-	listener.pacer.getUtilization()
-	measureAccepts(t, listener, emulatedHandshakeRate/5)
-	if utilization := listener.pacer.getUtilization(); utilization < minSheddingUtilization {
-		t.Errorf("utilization=%.2f, expected about 1", utilization)
+func TestAddressIsShedOnlyWhileConnectionsWait(t *testing.T) {
+	for interval, shouldShed := range map[time.Duration]bool{time.Millisecond: true, 100 * time.Millisecond: false} {
+		synctest.Test(t, func(t *testing.T) {
+			pacer := newConnectionPacer()
+			listener, _ := newFloodedListener(pacer, interval)
+			measureAccepts(t, listener, 50)
+			for range 2 * pacer.staleRequests.Burst() {
+				pacer.recordStaleRequest(firstAddress)
+			}
+			if _, isShed := pacer.shedAddresses.Load(firstAddress); isShed != shouldShed {
+				t.Errorf("interval=%v: isShed=%t, expected %t", interval, isShed, shouldShed)
+			}
+		})
 	}
 }
 
@@ -306,7 +318,7 @@ func TestAbandonedConnectionGetsNoHandshake(t *testing.T) {
 	_ = dialAndSend(t, socket.Addr().String(), "hello").Close()
 	waiting := dialAndSend(t, socket.Addr().String(), "hello")
 
-	conn, err := (&pacedListener{Listener: socket, pacer: newTestPacer(), waitForIdleCore: func(time.Duration) {}, shedCounts: new(shedCounts)}).Accept()
+	conn, err := newTestListener(socket, newTestPacer(), func() {}).Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -333,8 +345,9 @@ func TestOverdueAndDroppedConnectionsAreCounted(t *testing.T) {
 		defer conn.Close()
 	}
 	front := NewFrontend(nil, func(*Problem) {}, logger)
-	listener := &pacedListener{Listener: socket, pacer: newTestPacer(), shedCounts: &front.shedCounts}
-	listener.waitForIdleCore = func(time.Duration) { time.Sleep(standingQueueTime * 2 / 3) }
+	listener := newTestListener(socket, newTestPacer(), func() {})
+	// All connections arrived before lastAcceptAt, so the queue is standing.
+	listener.shedCounts, listener.lastAcceptAt = &front.shedCounts, time.Now()
 	go func() { _ = front.serveListener(listener, socket, logger) }() // Ends when socket closes.
 	waitUntil(t, "both kinds of shedding are counted", func() bool {
 		return front.shedCounts[shedBacklogFull].Load() > 0 && front.shedCounts[shedQueueTimeout].Load() >= backlog-2

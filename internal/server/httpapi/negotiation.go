@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"io"
+	"iter"
 	"mime"
 	"net"
 	"strconv"
@@ -19,17 +20,35 @@ import (
 // select neither.
 func (exchange *Exchange) AcceptsLines() bool {
 	bestType, bestQuality := contentTypeJSON, 0.0
-	for _, header := range exchange.http.Request.Header.PeekAll("Accept") {
-		for element := range strings.SplitSeq(string(header), ",") {
-			// A malformed element has no type, or quality 0.
-			mediaType, parameters, _ := mime.ParseMediaType(element)
-			quality, _ := strconv.ParseFloat(cmp.Or(parameters["q"], "1"), 64)
-			if (mediaType == contentTypeJSON || mediaType == ContentTypeJSONLines) && quality > bestQuality {
-				bestType, bestQuality = mediaType, quality
-			}
+	for mediaType, quality := range exchange.rangePreferences(fasthttp.HeaderAccept) {
+		if (mediaType == contentTypeJSON || mediaType == ContentTypeJSONLines) && quality > bestQuality {
+			bestType, bestQuality = mediaType, quality
 		}
 	}
 	return bestType == ContentTypeJSONLines
+}
+
+func (exchange *Exchange) acceptsGzip() bool {
+	for coding, quality := range exchange.rangePreferences(fasthttp.HeaderAcceptEncoding) {
+		if coding == "gzip" {
+			return quality > 0
+		}
+	}
+	return false
+}
+
+// rangePreferences yields the elements of a header with their qualities. A malformed one has no value, or quality 0.
+func (exchange *Exchange) rangePreferences(name string) iter.Seq2[string, float64] {
+	return func(yield func(string, float64) bool) {
+		for _, header := range exchange.http.Request.Header.PeekAll(name) {
+			for element := range strings.SplitSeq(string(header), ",") {
+				value, parameters, _ := mime.ParseMediaType(element)
+				if quality, _ := strconv.ParseFloat(cmp.Or(parameters["q"], "1"), 64); !yield(value, quality) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // supportHTTP10 sends the streamed responses of handleRequest to HTTP/1.0 clients without chunks, which fasthttp

@@ -33,6 +33,7 @@ const (
 	fieldLimit
 	fieldSiteWeights
 	fieldOpensAt
+	fieldReference
 	fieldTimeout
 	fieldIDCount
 	fieldItems
@@ -43,7 +44,8 @@ const (
 )
 
 var fieldNames = [fieldCount]string{
-	"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "opens_at", "timeout_ms",
+	"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "opens_at",
+	"reference", "timeout_ms",
 	"count", "items", "if_state", "response", "durability",
 }
 

@@ -76,10 +76,19 @@ func parseGrant(body *object, idempotencyKey []byte) protocol.Request {
 	} else {
 		request.Pool, request.Quantity = body.takeItem()
 	}
+	request.Reference = body.takeReference()
 	if body.hasField(fieldTTL) {
 		request.TTLMillis = body.takeInteger(fieldTTL, 1, maxTTLMillis)
 	}
 	return request
+}
+
+// takeReference reads an optional member, which may be empty.
+func (object *object) takeReference() string {
+	if !object.hasField(fieldReference) || len(object.takeText(fieldReference)) == 0 {
+		return ""
+	}
+	return object.takeName(fieldReference)
 }
 
 // takeDurability reads an optional member.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
@@ -16,13 +15,14 @@ func (server *Server) handlePlacement(exchange *Exchange) {
 	server.executePoolChange(exchange, request, "pool placement", "id", query.SaleCallID, "site_weights", query.SiteWeights)
 }
 
-// appendAvailableBySite omits the sites whose figures are old or partial.
-func appendAvailableBySite(output []byte, shares []poolview.SiteShare, sites []topology.Site) []byte {
-	output = append(output, `,"available_by_site":{`...)
-	for siteIndex, share := range shares {
+// appendDistribution appends a status with available_by_site, which omits the sites whose figures are old or partial.
+func appendDistribution(output []byte, pool *poolview.Distribution) []byte {
+	output = appendPoolStatus(output, &pool.PoolStatus)
+	output = append(output[:len(output)-1], `,"available_by_site":{`...)
+	for _, share := range pool.Sites {
 		if share.Complete {
-			output = append(appendInteger(appendString(output, sites[siteIndex].Name), ":", share.Free), ',')
+			output = append(appendInteger(appendString(output, share.Name), ":", share.Free), ',')
 		}
 	}
-	return append(bytes.TrimSuffix(output, []byte(",")), '}')
+	return append(bytes.TrimSuffix(output, []byte(",")), "}}"...)
 }

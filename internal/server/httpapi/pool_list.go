@@ -1,11 +1,14 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/server/poolview"
 )
@@ -13,41 +16,41 @@ import (
 const (
 	maxPoolPageSize = 10_000
 	maxFilterNames  = 1000
+	// minListHeadroom exceeds the size of a usual status.
+	minListHeadroom = 512
 	// repeatableQueryName is the only query parameter that may occur more than once.
 	repeatableQueryName = "name"
 )
 
 func (server *Server) handleListPools(exchange *Exchange) {
-	filter, err := exchange.parsePoolFilter()
+	filter, err := exchange.ParsePoolFilter()
 	if err != nil {
 		server.Reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
-	body, isOverloaded := server.view.EncodePools(filter, encodePoolPage)
-	if isOverloaded {
+	if !server.lists.WriteList(exchange, filter, server.view.WaitForList(filter)) {
 		server.rejectExcessRead(exchange)
-		return
 	}
-	exchange.http.SetContentType(contentTypeJSON)
-	exchange.http.Response.SetBodyRaw(body)
 }
 
-func encodePoolPage(page poolview.PoolPage) []byte {
+func encodePoolPage(table *poolview.Table, filter poolview.PoolFilter, notBefore time.Time) (poolview.PoolPage, []byte) {
 	output := []byte(`{"pools":[`)
-	for index := range page.Pools {
-		if index > 0 {
-			output = append(output, ',')
+	page := table.VisitPools(filter, notBefore, func(pool *poolview.Distribution) {
+		if cap(output)-len(output) < minListHeadroom {
+			output = slices.Grow(output, len(output)+minListHeadroom) // append alone would copy a long list five times.
 		}
-		output = appendPoolStatus(output, &page.Pools[index])
-	}
+		output = append(appendDistribution(output, pool), ',')
+	})
+	output = bytes.TrimSuffix(output, []byte(","))
 	output = strconv.AppendBool(append(output, `],"complete":`...), page.Complete)
 	if page.NextCursor != "" {
 		output = appendString(append(output, `,"next_cursor":`...), formatCursor(page.NextCursor))
 	}
-	return append(output, "}\n"...)
+	return page, append(output, "}\n"...)
 }
 
-func (exchange *Exchange) parsePoolFilter() (filter poolview.PoolFilter, err error) {
+// ParsePoolFilter returns the query of GET /v1/pools.
+func (exchange *Exchange) ParsePoolFilter() (filter poolview.PoolFilter, err error) {
 	filter = poolview.PoolFilter{Prefix: exchange.query.Get("prefix"), Names: exchange.query[repeatableQueryName]}
 	if filter.Cursor, err = parseCursor(exchange.query.Get("cursor")); err == nil && exchange.query.Has("limit") {
 		filter.Limit, err = exchange.parsePageSize(maxPoolPageSize)

@@ -6,16 +6,12 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
 func TestStatusAndListsReportUnverifiedExcess(t *testing.T) {
-	origin := apitest.NewCluster(2, "fra", "nyc").GetOrigin("show")
 	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
 		report := &protocol.Report{Incomplete: request.Operation == protocol.OperationReadSite}
-		if request.Operation == protocol.OperationReadPools || request.Query.Shard.GetSiteIndex() == origin.GetSiteIndex() {
-			report.Pools = []protocol.PoolCounters{{Pool: "show", Limit: 10, Allocated: 13, KnownLimit: protocol.KnownLimit{Limit: 10}}}
-		}
+		report.Pools = []protocol.PoolCounters{{Pool: "show", Limit: 10, Allocated: 13, KnownLimit: protocol.KnownLimit{Limit: 10}}}
 		return protocol.Response{Code: protocol.CodeOK, Report: report}
 	})
 	for _, call := range []string{"GET /v1/pools/show", "GET /v1/pools", "GET /v1/pools?name=show"} {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
 func (server *Server) handleCreatePool(exchange *Exchange) {
@@ -29,9 +30,14 @@ func (server *Server) handleGetPool(exchange *Exchange) {
 		exchange.writePoolRefusal(code)
 		return
 	}
-	output := appendPoolStatus(exchange.output[:0], &distribution.PoolStatus)
-	output = appendAvailableBySite(output[:len(output)-1], distribution.Sites, server.backend.GetCluster().Sites)
-	exchange.writeOutput(http.StatusOK, append(output, '}'))
+	exchange.WritePoolStatus(&distribution)
+}
+
+// WritePoolStatus responds to GET /v1/pools/{pool}.
+func (exchange *Exchange) WritePoolStatus(status *poolview.Distribution) {
+	if exchange.output = appendDistribution(exchange.output[:0], status); !exchange.writeEntityTag(hashBody(exchange.output)) {
+		exchange.writeOutput(http.StatusOK, exchange.output)
+	}
 }
 
 // parseBooleanQuery returns false for a query parameter that is absent.

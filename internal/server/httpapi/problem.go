@@ -54,7 +54,7 @@ var (
 )
 
 const (
-	overloadedDetail   = "the node has too many requests in progress"
+	overloadedDetail   = "the server has too many requests in progress"
 	unauthorizedDetail = "header Authorization must hold a valid bearer token"
 )
 

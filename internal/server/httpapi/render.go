@@ -113,7 +113,18 @@ func appendGrantStatus(output []byte, id string, grant *protocol.Grant) []byte {
 	if grant.State == protocol.StateHeld || grant.State == protocol.StateExpired {
 		output = appendExpiry(output, grant.ExpiresAtMillis)
 	}
-	return append(output, '}')
+	return append(appendLabels(output, grant.Reference, grant.Channel), '}')
+}
+
+// appendLabels omits the empty ones.
+func appendLabels(output []byte, reference, channel string) []byte {
+	if reference != "" {
+		output = appendString(append(output, `,"reference":`...), reference)
+	}
+	if channel != "" {
+		output = appendString(append(output, `,"channel":`...), channel)
+	}
+	return output
 }
 
 func appendExpiry(output []byte, expiresAtMillis int64) []byte {

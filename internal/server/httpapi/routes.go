@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/base/pathname"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
@@ -36,6 +37,7 @@ type Route struct {
 	requiresChunks bool
 
 	index int
+	class admission.Class
 	isAPI bool
 	// prefix, parameterName and suffix are the parts of pattern.
 	prefix, parameterName, suffix string
@@ -46,7 +48,7 @@ type Route struct {
 var routes = compileRoutes([]Route{
 	{Method: http.MethodPost, Pattern: "/v1/grants", Role: credentials.RoleSell, parseCall: (*Exchange).parseGrantCall, HasBody: true},
 	{Method: http.MethodPost, Pattern: idsPath, Role: credentials.RoleSell, handle: (*Server).handleIDs, HasBody: true},
-	{Method: http.MethodPost, Pattern: "/v1/batch", Role: credentials.RoleSell, handle: (*Server).handleBatch, HasBody: true},
+	{Method: http.MethodPost, Pattern: batchPath, Role: credentials.RoleSell, handle: (*Server).handleBatch, HasBody: true},
 	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}", Role: credentials.RoleRead, handle: (*Server).handleGetPool},
 	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/releases", Role: credentials.RoleSell, parseCall: (*Exchange).parseReleaseCall, HasBody: true},
 	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/confirm", Role: credentials.RoleSell, parseCall: (*Exchange).parseConfirmCall, HasBody: true},
@@ -71,6 +73,7 @@ var routes = compileRoutes([]Route{
 	{Method: http.MethodGet, Pattern: "/v1/cluster/status", Role: credentials.RoleRead, handle: (*Server).handleGetClusterStatus, isLargeRead: true},
 	{Method: http.MethodPost, Pattern: "/v1/shards/{shard}/vouch", Role: credentials.RoleAdmin, handle: (*Server).handleVouch},
 	{Method: http.MethodPost, Pattern: RecoveryPath, Role: credentials.RoleAdmin, handle: (*Server).handleRecoveryStep, HasBody: true},
+	{Method: http.MethodGet, Pattern: PoolChangesPath, Role: credentials.RoleRead, handle: (*Server).handlePoolChanges, isLargeRead: true},
 	{Method: http.MethodGet, Pattern: "/metrics", Role: credentials.RoleRead, handle: (*Server).handleMetrics},
 	{Method: http.MethodGet, Pattern: "/healthz", Role: rolePublic, handle: (*Server).handleHealth},
 	{Method: http.MethodGet, Pattern: "/readyz", Role: rolePublic, handle: (*Server).handleReadiness},
@@ -93,6 +96,7 @@ func compileRoutes(routes []Route) []Route {
 		}
 		route.prefix, rest, _ = strings.Cut(route.Pattern, "{")
 		route.parameterName, route.suffix, _ = strings.Cut(rest, "}")
+		route.class = selectClass(route)
 		route.isAPI = strings.HasPrefix(route.Pattern, "/v1/")
 		if name, found := pathParameterAliases[route.parameterName]; found {
 			route.QueryNames = append(route.QueryNames, name)

@@ -5,7 +5,6 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -35,9 +35,9 @@ type Backend interface {
 	// GetStallNotices returns the channel that names each node of this site as it stalls.
 	GetStallNotices() <-chan topology.NodeID
 	IsReady() bool
-	IsOverloaded() bool
-	// AdmitRequest reports false, possibly after a delay, if the node is overloaded.
-	AdmitRequest() bool
+	// GetRoom returns how many more requests of class the node accepts, and GetStreamRoom the same for streams.
+	GetRoom(class admission.Class) int
+	GetStreamRoom(class admission.Class) int
 	GetStatus() protocol.NodeStatus
 	// Bootstrap takes one step toward creating a new cluster's shards, and returns the problems of those that remain.
 	Bootstrap(isAddedOnly bool) (problems map[topology.ShardID]string, err error)
@@ -65,10 +65,10 @@ type Server struct {
 	backend     Backend
 	credentials *credentials.Store
 	view        *poolview.View
+	lists       *PoolListWriter
 	feed        *eventfeed.Feed
 	dashboard   *dashboard.Dashboard
 	metrics     *metrics
-	pacer       *connectionPacer
 	logger      *slog.Logger
 	streams     streamSet
 	// subsetCount is the number of clients that have asked for a subset offset.
@@ -83,18 +83,19 @@ func NewServer(config Config) *Server {
 	server := &Server{
 		backend:     config.Backend,
 		credentials: config.Credentials,
-		view:        poolview.New(config.Backend),
+		view:        poolview.New(config.Backend, config.Backend.GetNodeID().GetSiteIndex()),
 		feed:        eventfeed.New(config.Backend, config.Backend.GetNodeID().GetSiteIndex()),
-		pacer:       newConnectionPacer(),
 		streams:     streamSet{activity: make(protocol.Wakeup, 1)},
 		logger:      config.Logger,
 
 		largeReadCounts: make([]atomic.Int32, len(routes)),
 	}
+	server.lists = NewPoolListWriter(server.view.GetTable())
 	server.dashboard = dashboard.New(dashboard.Config{
 		GetCluster: config.Backend.GetCluster, View: server.view, Credentials: config.Credentials, DevCluster: config.DevCluster,
 	})
 	server.Frontend = NewFrontend(server.handleRequest, func(problem *Problem) { server.metrics.countRejection(problem) }, config.Logger)
+	server.Frontend.getRoom = server.getRoom
 	server.metrics = newMetrics(nodeCollector{config.Backend, config.Credentials}, &server.shedCounts)
 	return server
 }
@@ -102,28 +103,17 @@ func NewServer(config Config) *Server {
 // Serve accepts connections from a TCP listener until Shutdown, and then returns nil. It adds TLS if the
 // server has credentials.
 func (server *Server) Serve(listener net.Listener) error {
-	socket := newBacklogMonitor(listener)
-	listener = server.wrapListener(socket, server.logger)
-	if server.credentials != nil {
-		if err := socket.SetBacklog(server.pacer.coreCount * backlogPerCore); err != nil {
-			return err
-		}
-		waiter, err := newIdleWaiter(server.pacer.coreCount)
-		if err != nil {
-			return err
-		}
-		defer waiter.close()
-		config := server.credentials.GetServerConfig()
-		config.VerifyConnection = server.metrics.countHandshake
-		listener = tls.NewListener(&pacedListener{
-			Listener: listener, pacer: server.pacer, waitForIdleCore: waiter.waitForIdleCore, shedCounts: &server.shedCounts,
-		}, config)
+	if server.credentials == nil {
+		return server.ServePlaintext(listener, server.logger)
 	}
-	return server.serveListener(listener, socket, server.logger)
+	config := server.credentials.GetServerConfig()
+	config.VerifyConnection = server.metrics.countHandshake
+	return server.serveSocket(listener, config, server.logger)
 }
 
 // Shutdown closes the listener and waits until every request in progress has a response or ctx ends.
 func (server *Server) Shutdown(ctx context.Context) error {
+	server.view.GetTable().Close()
 	server.streams.isDraining.Store(true)
 	server.streams.activity.Signal()
 	return cmp.Or(server.DrainConnections(ctx), server.streams.waitUntilDrained(ctx))
@@ -132,7 +122,7 @@ func (server *Server) Shutdown(ctx context.Context) error {
 func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
 	exchange := AcquireExchange(request)
 	route := server.FindRoute(exchange)
-	if route != nil && server.admitCaller(exchange, route) && server.admitLoad(exchange, route) && server.ReadBody(exchange) && server.AdmitInput(exchange, route) {
+	if route != nil && server.admitCaller(exchange, route) && server.AdmitRequest(exchange, route) && server.AdmitInput(exchange, route) {
 		server.runRoute(exchange, route)
 		startedAt := request.Time()
 		duration := time.Since(startedAt)
@@ -148,15 +138,4 @@ func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
 		DiscardBody(request)
 	}
 	server.ReleaseExchange(exchange)
-}
-
-// admitLoad refuses a sale while the node is overloaded. It runs before the body is parsed, which
-// makes a refused batch far cheaper than a served one. Reads and administration still pass.
-func (server *Server) admitLoad(exchange *Exchange, route *Route) bool {
-	if route.Role == credentials.RoleSell && !server.backend.AdmitRequest() {
-		server.shedCounts[shedRequestLimit].Add(1)
-		server.Reject(exchange, problemOverloaded, overloadedDetail)
-		return false
-	}
-	return true
 }

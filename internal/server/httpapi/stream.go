@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -106,8 +107,6 @@ func (stream *stream) handleLines(lines []byte) {
 		stream.rejectLines(lines, problemUnauthorized, unauthorizedDetail)
 	case server.streams.isDraining.Load():
 		stream.rejectLines(lines, refusals[protocol.CodeHomeUnreachable].problem, "the node is stopping")
-	case server.backend.IsOverloaded():
-		stream.rejectLines(lines, problemOverloaded, overloadedDetail)
 	default:
 		for lines = stream.submitLines(lines, role); len(lines) > 0 && stream.waitForRoom(); {
 			lines = stream.submitLines(lines, role)
@@ -117,7 +116,7 @@ func (stream *stream) handleLines(lines []byte) {
 
 func isBlank(line []byte) bool { return len(bytes.TrimSpace(line)) == 0 }
 
-// rejectLines gives all calls one result without parsing them, which keeps an overload's refusals cheap.
+// rejectLines gives all calls one result without parsing them.
 func (stream *stream) rejectLines(lines []byte, problem *Problem, detail string) {
 	callCount := 0
 	for line := range bytes.Lines(lines) {
@@ -125,12 +124,13 @@ func (stream *stream) rejectLines(lines []byte, problem *Problem, detail string)
 			callCount++
 		}
 	}
-	if callCount > 0 {
-		stream.rejectCalls(callCount, problem, detail)
-	}
+	stream.rejectCalls(callCount, problem, detail)
 }
 
 func (stream *stream) rejectCalls(callCount int, problem *Problem, detail string) {
+	if callCount == 0 {
+		return
+	}
 	stream.server.metrics.rejections.WithLabelValues(formatResult(problem)).Add(float64(callCount))
 	if problem == problemOverloaded {
 		stream.server.shedCounts[shedRequestLimit].Add(uint64(callCount))
@@ -144,11 +144,20 @@ func (stream *stream) rejectCalls(callCount int, problem *Problem, detail string
 func (stream *stream) submitLines(lines []byte, role credentials.Role) []byte {
 	batch := streamBatchPool.Get().(*streamBatch)
 	batch.Requests, batch.Timeouts, batch.callIndexes = batch.Requests[:0], batch.Timeouts[:0], batch.callIndexes[:0]
+	hasRoom := func(class admission.Class) bool { return stream.server.backend.GetStreamRoom(class) > 0 }
+	isShedding, shedCount := !hasRoom(admission.ClassRead), 0
 	for lineCount := 0; len(lines) > 0 && lineCount < maxBatchItems; lineCount++ {
 		var line []byte
 		if line, lines, _ = bytes.Cut(lines, []byte("\n")); isBlank(line) {
 			continue
 		}
+		// Consecutive shed calls share one result and are not parsed, which keeps an overload's refusals cheap.
+		if isShedding && !hasRoom(scanClass(line)) {
+			shedCount++
+			continue
+		}
+		stream.rejectCalls(shedCount, problemOverloaded, overloadedDetail)
+		shedCount = 0
 		switch request, timeout, err := stream.decoder.parseStreamCall(line); {
 		case request.Operation != protocol.OperationGetGrant && role < credentials.RoleSell:
 			stream.rejectCalls(1, ProblemForbidden, formatForbiddenDetail(role, credentials.RoleSell))
@@ -160,6 +169,7 @@ func (stream *stream) submitLines(lines []byte, role credentials.Role) []byte {
 			stream.nextIndex++
 		}
 	}
+	stream.rejectCalls(shedCount, problemOverloaded, overloadedDetail)
 	count := len(batch.Requests)
 	if count == 0 {
 		streamBatchPool.Put(batch)
@@ -213,6 +223,7 @@ func AppendStreamCall(output []byte, request *protocol.Request) []byte {
 	if request.ReleaseID != "" {
 		output = appendString(append(output, `,"id":`...), request.ReleaseID)
 	}
+	output = appendLabels(output, request.Reference, request.Channel)
 	if request.IsRemote {
 		output = append(output, `,"durability":"remote"`...)
 	}

@@ -55,7 +55,6 @@ type Node struct {
 	aggregator *poolview.Aggregator
 	inbox      inbox
 	stopped    chan struct{}
-	refusals   refusalPacer
 	surveys    singleflight.Group
 	querySlots chan struct{}
 	lastStatus atomic.Pointer[protocol.NodeStatus]
@@ -112,6 +111,7 @@ func Open(config Config) (*Node, error) {
 		Cluster: config.Cluster, Node: config.Node, Listener: listener,
 		Credentials: config.Credentials, Emulator: config.Emulator, Logger: config.Logger,
 		Receive: node.receivePacket, ReportDisconnect: node.reportDisconnect, GetClusterVersion: node.getClusterVersion,
+		AnswerFormerProcess: node.answerFormerProcess,
 	})
 	return node, nil
 }

@@ -5,14 +5,11 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// readNames returns the undeleted pools of a range. It accepts no cached incomplete list, which outlives a heal.
+// readNames returns the undeleted pools of a range. It reads the shards, so that an audit checks the tables and does not depend on them.
 func (view *View) readNames(names nameRange) (list poolList) {
-	if cached := view.list.findCompleteList(names); cached != nil {
-		return cached.poolList
-	}
 	isOverloaded := false
 	isMapCurrent := view.backend.ReadAllShards(func(cluster *topology.Cluster) {
-		selectors := view.getReaders(cluster).selectors
+		selectors := view.getSelectors(cluster)
 		sum := newTotals(func(requests []protocol.Request) []protocol.Response {
 			responses := executeAtSites(selectors, requests, view.auditSite)
 			for _, response := range responses {

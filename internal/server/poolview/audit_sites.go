@@ -27,7 +27,7 @@ type siteSources struct {
 func (view *View) sumSites(pools []string) (sums []poolSum, isOverloaded bool) {
 	sums = make([]poolSum, len(pools))
 	isMapCurrent := view.backend.ReadAllShards(func(cluster *topology.Cluster) {
-		sources := &siteSources{view: view, selectors: view.getReaders(cluster).selectors, pools: pools}
+		sources := &siteSources{view: view, selectors: view.getSelectors(cluster), pools: pools}
 		for range pools {
 			sources.parts = append(sources.parts, make([]protocol.AuditSum, len(cluster.Sites)))
 		}

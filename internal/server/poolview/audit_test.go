@@ -39,7 +39,7 @@ func TestAudit(t *testing.T) {
 					Pool: "show", Free: test.receiverFree, Links: []protocol.LinkCounters{{Peer: origin, Received: test.received}},
 				})
 				cluster.setUnreachable(receiver, test.isUnreachable)
-				audit, _ := New(cluster.makeBackend(0)).AuditPool("show")
+				audit, _ := cluster.newView(0).AuditPool("show")
 				if audit.InFlight != test.expectedInFlight || audit.Balanced != test.isBalanced || audit.Complete == test.isUnreachable {
 					t.Errorf("got in_flight=%d balanced=%t complete=%t", audit.InFlight, audit.Balanced, audit.Complete)
 				}
@@ -63,7 +63,7 @@ func TestAuditAfterHandoffs(t *testing.T) {
 				test.origin.Pool, test.other.Pool = "show", "show"
 				cluster.setCounters(cluster.layout.GetOrigin("show"), test.origin)
 				cluster.setCounters(cluster.selectRemoteShard("show", 1), test.other)
-				if audit, _ := New(cluster.makeBackend(0)).AuditPool("show"); audit.Balanced != test.isBalanced {
+				if audit, _ := cluster.newView(0).AuditPool("show"); audit.Balanced != test.isBalanced {
 					t.Errorf("got balanced=%t with totals=%+v", audit.Balanced, audit.Totals)
 				}
 			})
@@ -80,7 +80,7 @@ func TestAuditRereadsSenderOfConcurrentTransfer(t *testing.T) {
 			cluster.setCounters(origin, protocol.PoolCounters{Pool: "show", Limit: 10, Links: []protocol.LinkCounters{{Peer: receiver, Sent: 10}}})
 			cluster.setCounters(receiver, protocol.PoolCounters{Pool: "show", Free: 10, Links: []protocol.LinkCounters{{Peer: origin, Received: 10}}})
 		})
-		if audit, _ := New(cluster.makeBackend(origin.GetSiteIndex())).AuditPool("show"); !audit.Balanced || audit.Totals.Free != 10 {
+		if audit, _ := cluster.newView(origin.GetSiteIndex()).AuditPool("show"); !audit.Balanced || audit.Totals.Free != 10 {
 			t.Errorf("got balanced=%t free=%d", audit.Balanced, audit.Totals.Free)
 		}
 	})
@@ -131,7 +131,7 @@ func TestAuditPagesMatchRandomLedgers(t *testing.T) {
 			cluster.createPool("show", 1)
 			cluster.createPool("tour", 1)
 			cluster.setCounters(cluster.layout.GetOrigin("show-0"), protocol.PoolCounters{Pool: "show-0", Deleted: true})
-			view, pageSize := New(cluster.makeBackend(0)), 1+random.IntN(20)
+			view, pageSize := cluster.newView(0), 1+random.IntN(20)
 			for cursor, hasMore := "", true; hasMore; {
 				page := view.AuditPools("show-", cursor, pageSize)
 				if !page.Complete || len(page.Audits) > pageSize {
@@ -146,18 +146,16 @@ func TestAuditPagesMatchRandomLedgers(t *testing.T) {
 	}
 }
 
-func TestAuditPageReadsEachShardOnce(t *testing.T) {
+func TestAuditPageReadsEachShardOnceForNamesAndOnceForCounters(t *testing.T) {
 	const shardsPerSite = 40
 	runOnCluster(t, shardsPerSite, func(t *testing.T, cluster *testCluster) {
 		random := rand.New(rand.NewPCG(1, 2))
 		for index := range MaxAuditPageSize {
 			cluster.createScatteredPool(random, fmt.Sprint("show-", index), 0)
 		}
-		view := New(cluster.makeBackend(0))
-		view.ListPools(PoolFilter{Limit: MaxAuditPageSize})
-		cluster.takeRequestCount()
+		view := cluster.newView(0)
 		page := view.AuditPools("", "", MaxAuditPageSize)
-		expectedCount := len(cluster.layout.Sites) * (1 + shardsPerSite)
+		expectedCount := 2 * len(cluster.layout.Sites) * (1 + shardsPerSite)
 		if count := cluster.takeRequestCount(); count != expectedCount || len(page.Audits) != MaxAuditPageSize {
 			t.Errorf("got request_count=%d for audit_count=%d: expected %d requests", count, len(page.Audits), expectedCount)
 		}
@@ -168,7 +166,7 @@ func TestAuditNamesOnlyTheFailedShard(t *testing.T) {
 	for shardIndex := range 3 { // The last one is the aggregator.
 		runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 			cluster.createPool("show", 10)
-			view, failed := New(cluster.makeBackend(0)), cluster.selectRemoteShard("show", shardIndex)
+			view, failed := cluster.newView(0), cluster.selectRemoteShard("show", shardIndex)
 			view.ListPools(PoolFilter{Limit: 1})
 			cluster.setUnreachable(failed, true)
 			page := view.AuditPools("", "", 1)
@@ -183,7 +181,7 @@ func TestAuditPageIsIncompleteIfPoolsMayBeMissing(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		cluster.createPool("show", 10)
 		cluster.setUnreachable(cluster.layout.GetOrigin("show"), true)
-		if page := New(cluster.makeBackend(0)).AuditPools("", "", 1); page.Complete {
+		if page := cluster.newView(0).AuditPools("", "", 1); page.Complete {
 			t.Errorf("got page=%+v", page)
 		}
 	})

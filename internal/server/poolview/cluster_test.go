@@ -24,36 +24,46 @@ const (
 
 // testCluster holds scripted shard counters behind real aggregators, on synctest's clock.
 type testCluster struct {
-	layout      *topology.Cluster
-	aggregators []*Aggregator
-	mapVersion  atomic.Uint32
+	layout     *topology.Cluster
+	roundTrip  time.Duration
+	mapVersion atomic.Uint32
 
-	mutex        sync.Mutex
-	counters     map[topology.ShardID]map[string]protocol.PoolCounters
+	mutex    sync.Mutex
+	counters map[topology.ShardID]map[string]protocol.PoolCounters
+	// changedPools is each shard's log, and termCounts the number of its earlier terms.
+	changedPools map[topology.ShardID][]string
+	termCounts   map[topology.ShardID]uint64
 	unreachable  map[topology.ShardID]bool
+	aggregators  map[topology.ShardID]*Aggregator
 	requestCount int
-	rowCount     int
+	isFrozen     bool
+	// rowCount counts the rows in all pages of changes, and shardRowCount those that shards sent.
+	rowCount, shardRowCount int
 	// beforeShardRead, unless it is nil, runs at the shard before each read. Set it before the first read.
 	beforeShardRead func(query *protocol.Query)
 }
 
-// runOnCluster runs test against five sites, and then checks that the caches stop sending requests.
+// runOnCluster runs test against five sites, and then checks that the tables stop sending requests.
 func runOnCluster(t *testing.T, shardsPerSite int, test func(*testing.T, *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &testCluster{
-			layout:      apitest.NewCluster(shardsPerSite, "a", "b", "c", "d", "e"),
-			counters:    map[topology.ShardID]map[string]protocol.PoolCounters{},
-			unreachable: map[topology.ShardID]bool{},
+			layout:       apitest.NewCluster(shardsPerSite, "a", "b", "c", "d", "e"),
+			counters:     map[topology.ShardID]map[string]protocol.PoolCounters{},
+			changedPools: map[topology.ShardID][]string{},
+			termCounts:   map[topology.ShardID]uint64{},
+			aggregators:  map[topology.ShardID]*Aggregator{},
+			roundTrip:    testRoundTrip,
+			unreachable:  map[topology.ShardID]bool{},
 		}
 		for siteIndex := range cluster.layout.Sites {
-			cluster.aggregators = append(cluster.aggregators, NewAggregator(cluster.makeBackend(siteIndex), siteIndex))
+			cluster.restartAggregators(siteIndex, cluster.makeBackend(siteIndex))
 		}
 		test(t, cluster)
 		time.Sleep(3 * idleTimeout)
 		cluster.takeRequestCount()
 		time.Sleep(time.Minute)
 		if requestCount := cluster.takeRequestCount(); requestCount > 0 {
-			t.Errorf("idle caches sent request_count=%d", requestCount)
+			t.Errorf("idle tables sent request_count=%d", requestCount)
 		}
 	})
 }
@@ -63,20 +73,26 @@ func (cluster *testCluster) makeBackend(siteIndex int) Backend {
 		shard := request.Query.Shard
 		oneWayDelay := time.Millisecond
 		if shard.GetSiteIndex() != siteIndex {
-			oneWayDelay = testRoundTrip / 2
+			oneWayDelay = cluster.roundTrip / 2
 		}
 		time.Sleep(oneWayDelay)
 		defer time.Sleep(oneWayDelay)
 		cluster.mutex.Lock()
 		cluster.requestCount++
-		isUnreachable := cluster.unreachable[shard]
+		isUnreachable, aggregator := cluster.unreachable[shard], cluster.aggregators[shard]
 		cluster.mutex.Unlock()
 		switch {
 		case isUnreachable:
 			time.Sleep(testUnreachableDelay)
 			return protocol.Response{Code: protocol.CodeHomeUnreachable}
 		case request.Operation == protocol.OperationReadSite:
-			return cluster.aggregators[shard.GetSiteIndex()].ReadSite(request.Query)
+			response := aggregator.ReadSite(request.Query)
+			if page := getChanges(response); page != nil {
+				cluster.mutex.Lock()
+				cluster.rowCount += len(page.Pools)
+				cluster.mutex.Unlock()
+			}
+			return response
 		case request.Operation == protocol.OperationListGrants:
 			return protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{}}
 		default:
@@ -92,13 +108,14 @@ func (cluster *testCluster) readShard(query *protocol.Query) *protocol.Report {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
 	report, pools := &protocol.Report{MapVersion: cluster.mapVersion.Load()}, query.Pools
-	if len(pools) == 0 {
+	if query.Since != nil {
+		report.Changes = cluster.readChanges(query.Shard, *query.Since)
+	} else if len(pools) == 0 {
 		pools = slices.Sorted(maps.Keys(cluster.counters[query.Shard]))
 		pools = slices.DeleteFunc(pools, func(pool string) bool { return pool < query.Cursor || !strings.HasPrefix(pool, query.Prefix) })
 		if pageSize := min(query.PageSize, testPageSize); len(pools) > pageSize {
 			pools, report.NextCursor = pools[:pageSize], pools[pageSize]
 		}
-		cluster.rowCount += len(pools)
 	}
 	for _, pool := range pools {
 		if counters, found := cluster.counters[query.Shard][pool]; found {
@@ -115,6 +132,7 @@ func (cluster *testCluster) setCounters(shard topology.ShardID, counters protoco
 		cluster.counters[shard] = map[string]protocol.PoolCounters{}
 	}
 	cluster.counters[shard][counters.Pool] = counters
+	cluster.changedPools[shard] = append(cluster.changedPools[shard], counters.Pool)
 }
 
 func (cluster *testCluster) createPool(pool string, limit int64) {
@@ -141,4 +159,53 @@ func (cluster *testCluster) takeRequestCount() int {
 	count := cluster.requestCount
 	cluster.requestCount = 0
 	return count
+}
+
+func (cluster *testCluster) takeRowCounts() (rowCount, shardRowCount int) {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	rowCount, shardRowCount, cluster.rowCount, cluster.shardRowCount = cluster.rowCount, cluster.shardRowCount, 0, 0
+	return rowCount, shardRowCount
+}
+
+func (cluster *testCluster) newView(siteIndex int) *View {
+	return New(cluster.makeBackend(siteIndex), siteIndex)
+}
+
+func (cluster *testCluster) restartAggregators(siteIndex int, backend Backend) {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	for _, shard := range listSiteShards(cluster.layout, siteIndex) {
+		cluster.aggregators[shard] = NewAggregator(backend, siteIndex)
+	}
+}
+
+// startTerm gives a shard a new leader, which lacks lostPools.
+func (cluster *testCluster) startTerm(shard topology.ShardID, lostPools ...string) {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	for _, pool := range lostPools {
+		delete(cluster.counters[shard], pool)
+	}
+	cluster.termCounts[shard]++
+	cluster.changedPools[shard] = slices.Sorted(maps.Keys(cluster.counters[shard]))
+}
+
+// readChanges requires the mutex.
+func (cluster *testCluster) readChanges(shard topology.ShardID, since protocol.ChangePosition) *protocol.ChangePage {
+	if epoch := cluster.termCounts[shard] + 1; since.Epoch != epoch {
+		since = protocol.ChangePosition{Epoch: epoch}
+	}
+	page, isSent := &protocol.ChangePage{Next: since, Sites: []protocol.SiteCoverage{{IsComplete: true}}, HasFrozenShard: cluster.isFrozen}, map[string]bool{}
+	for _, pool := range cluster.changedPools[shard][since.Version:] {
+		if page.HasMore = len(page.Pools) == testPageSize; page.HasMore {
+			break
+		}
+		if page.Next.Version++; !isSent[pool] {
+			page.Pools, isSent[pool] = append(page.Pools, protocol.MakePoolFigures(new(cluster.counters[shard][pool]), cluster.layout.GetOrigin(pool) == shard)), true
+		}
+	}
+	cluster.rowCount += len(page.Pools)
+	cluster.shardRowCount += len(page.Pools)
+	return page
 }

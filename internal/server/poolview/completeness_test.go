@@ -15,7 +15,7 @@ import (
 func TestNewPoolIsNeverCompleteWithoutItsLimit(t *testing.T) {
 	for seed := range uint64(30) {
 		runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-			random, view := rand.New(rand.NewPCG(seed, 0)), New(cluster.makeBackend(0))
+			random, view := rand.New(rand.NewPCG(seed, 0)), cluster.newView(0)
 			origin := cluster.layout.GetOrigin("show")
 			cluster.beforeShardRead = func(query *protocol.Query) { // The origin is read first.
 				if query.Shard != origin {
@@ -49,7 +49,7 @@ func TestLaterAuditPageHasEveryPoolOverOneSecondOld(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		cluster.createPool("show-1", 1)
 		cluster.createPool("show-2", 1)
-		view := New(cluster.makeBackend(0))
+		view := cluster.newView(0)
 		cursor := view.AuditPools("", "", 1).NextCursor
 		for expectedCount := 2; expectedCount < 6; expectedCount++ {
 			cluster.createPool(fmt.Sprint("show-", expectedCount+1), 1)
@@ -74,7 +74,7 @@ func TestAuditPagesCoverPoolsBeyondAShardsPage(t *testing.T) {
 					expected = append(expected, pool)
 				}
 			}
-			view, pageSize := New(cluster.makeBackend(0)), 100+random.IntN(MaxAuditPageSize-100)
+			view, pageSize := cluster.newView(0), 100+random.IntN(MaxAuditPageSize-100)
 			for page := view.AuditPools("b", "", pageSize); ; page = view.AuditPools("b", page.NextCursor, pageSize) {
 				for _, audit := range page.Audits {
 					actual = append(actual, audit.Totals.Pool)
@@ -96,7 +96,7 @@ func TestAuditPagesCoverPoolsBeyondAShardsPage(t *testing.T) {
 func TestAuditPageIsCompleteAtOnceAfterAHeal(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		cluster.createPool("show", 10)
-		view, failed := New(cluster.makeBackend(0)), cluster.selectRemoteShard("show", 0)
+		view, failed := cluster.newView(0), cluster.selectRemoteShard("show", 0)
 		cluster.setUnreachable(failed, true)
 		view.ListPools(PoolFilter{})
 		view.ListPools(PoolFilter{Limit: 1})
@@ -109,7 +109,7 @@ func TestAuditPageIsCompleteAtOnceAfterAHeal(t *testing.T) {
 
 func TestFirstStatusDuringAnOutageHasTheRespondingShards(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-		view, origin := New(cluster.makeBackend(0)), cluster.layout.GetOrigin("show")
+		view, origin := cluster.newView(0), cluster.layout.GetOrigin("show")
 		cluster.createPool("polled", 1)
 		cluster.setCounters(origin, protocol.PoolCounters{Pool: "show", Limit: 10, Free: 4, KnownLimit: protocol.KnownLimit{Limit: 10}})
 		cluster.setCounters(cluster.selectRemoteShard("show", 1), protocol.PoolCounters{Pool: "show", Allocated: 1, Free: 2})
@@ -131,7 +131,7 @@ func TestIncompleteStatusShowsUnitsThatASilentShardHasFreed(t *testing.T) {
 			})
 			cluster.setCounters(silent, protocol.PoolCounters{Pool: "show", Allocated: -5})
 			cluster.setUnreachable(silent, true)
-			if status := read(New(cluster.makeBackend(0))); status != (PoolStatus{Name: "show", Limit: 10, Allocated: 7, UnverifiedExcess: 5, Available: 3}) {
+			if status := read(cluster.newView(0)); status != (PoolStatus{Name: "show", Limit: 10, Allocated: 7, UnverifiedExcess: 5, Available: 3}) {
 				t.Errorf("%s: got status=%+v, expected allocated=7 and available=3", name, status)
 			}
 		})
@@ -154,7 +154,7 @@ func TestAuditOfACorrectBusyPoolIsNeverUnbalanced(t *testing.T) {
 			cluster.setCounters(origin, protocol.PoolCounters{Pool: "show", Limit: 100, Allocated: int64(total), Free: 100 - int64(total), Links: makeLinks(other)})
 			cluster.setCounters(other, protocol.PoolCounters{Pool: "show", Links: makeLinks(origin)})
 		}
-		view := New(cluster.makeBackend(origin.GetSiteIndex()))
+		view := cluster.newView(origin.GetSiteIndex())
 		if audit, _ := view.AuditPool("show"); audit.Complete && !audit.Balanced {
 			t.Errorf("got a complete audit that is not balanced: totals=%+v", audit.Totals)
 		}
@@ -168,7 +168,7 @@ func TestAuditNeverShowsMoreHeldThanAllocated(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		cluster.setCounters(cluster.layout.GetOrigin("show"), protocol.PoolCounters{Pool: "show", Limit: 10, Allocated: 10, Held: 10})
 		cluster.setCounters(cluster.selectRemoteShard("show", 1), protocol.PoolCounters{Pool: "show", Allocated: -2, ReportedCount: 2, Free: 2})
-		if audit, _ := New(cluster.makeBackend(0)).AuditPool("show"); audit.Totals.Held != 8 || !audit.Balanced {
+		if audit, _ := cluster.newView(0).AuditPool("show"); audit.Totals.Held != 8 || !audit.Balanced {
 			t.Errorf("got totals=%+v and balanced=%t during a handoff, expected held=8", audit.Totals, audit.Balanced)
 		}
 	})
@@ -181,7 +181,7 @@ func TestStatusExceedsTheLimitOnlyForAProvenOversell(t *testing.T) {
 			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 				cluster.setCounters(cluster.layout.GetOrigin("show"), protocol.PoolCounters{Pool: "show", Limit: 10, Allocated: 10})
 				cluster.setCounters(cluster.selectRemoteShard("show", 0), protocol.PoolCounters{Pool: "show", Allocated: 3, HasRecentCredit: hasRecentCredit})
-				if status := read(New(cluster.makeBackend(0))); status != (PoolStatus{Name: "show", Limit: 10, Allocated: allocated, UnverifiedExcess: 13 - allocated, Complete: true}) {
+				if status := read(cluster.newView(0)); status != (PoolStatus{Name: "show", Limit: 10, Allocated: allocated, UnverifiedExcess: 13 - allocated, Complete: true}) {
 					t.Errorf("%s, has_recent_credit=%t: got status=%+v, expected allocated=%d", name, hasRecentCredit, status, allocated)
 				}
 			})
@@ -203,7 +203,7 @@ func TestSlowListShowsNoFalseOversell(t *testing.T) {
 				time.Sleep(900 * time.Millisecond)
 			}
 		}
-		if page := New(cluster.makeBackend(0)).ListPools(PoolFilter{}); !page.Complete || page.Pools[len(page.Pools)-1].Allocated != 10 {
+		if page := cluster.newView(0).ListPools(PoolFilter{}); !page.Complete || page.Pools[len(page.Pools)-1].Allocated != 10 {
 			t.Errorf("got complete=%t and status=%+v, expected allocated=10", page.Complete, page.Pools[len(page.Pools)-1])
 		}
 	})
@@ -213,7 +213,7 @@ func TestFirstAuditPageNamesPoolsWithoutTheirAggregator(t *testing.T) {
 	runOnCluster(t, 6, func(t *testing.T, cluster *testCluster) {
 		cluster.setCounters(topology.MakeShardID(1, 0), protocol.PoolCounters{Pool: "show", Allocated: 2})
 		cluster.setUnreachable(topology.MakeShardID(1, 5), true)
-		if page := New(cluster.makeBackend(0)).AuditPools("sh", "", 1); page.Complete || len(page.Audits) != 1 {
+		if page := cluster.newView(0).AuditPools("sh", "", 1); page.Complete || len(page.Audits) != 1 {
 			t.Errorf("got page=%+v, expected one incomplete audit", page)
 		}
 	})

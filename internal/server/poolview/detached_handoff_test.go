@@ -12,7 +12,7 @@ func TestFiguresAreIncompleteWhileTheyMayLackARelease(t *testing.T) {
 			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 				cluster.createPool("show", 10)
 				cluster.setCounters(cluster.selectRemoteShard("show", 0), protocol.PoolCounters{Pool: "show", HasDetachedHandoff: !isSettled, HadDetachedHandoff: true})
-				view := New(cluster.makeBackend(0))
+				view := cluster.newView(0)
 				if status := read(view); status != (PoolStatus{Name: "show", Limit: 10, Available: 10}) {
 					t.Errorf("%s, is_settled=%t: got status=%+v, expected an incomplete one", name, isSettled, status)
 				}

@@ -14,32 +14,39 @@ type Distribution struct {
 
 // SiteShare holds one site's rights. Unless Complete is set, Free is old or omits some shards.
 type SiteShare struct {
+	Name     string
 	Free     int64
 	Complete bool
 }
 
-// GetDistributions reads pools from the caches that GetPool uses. It omits the deleted ones, and
-// those of which no reachable shard has a record.
-func (view *View) GetDistributions(pools []string) (distributions []Distribution) {
-	notBefore := time.Now().Add(-maxStaleness)
-	view.prefetchPools(pools, notBefore)
-	for _, pool := range pools {
-		readings := view.readSites(nil, pool, notBefore)
-		if origin := &readings[view.backend.GetCluster().GetOrigin(pool).GetSiteIndex()]; origin.counters.Pool == "" {
-			origin.complete = false // The pool is newer than this reading, which lacks its limit.
+// limitSharesToAvailable makes the complete shares add up to at most Available. Units that moved between the readings of
+// two shards are in both, so the excess comes off the largest shares, where it is the smallest error.
+func (distribution *Distribution) limitSharesToAvailable() {
+	for {
+		var largest *SiteShare
+		excess := -distribution.Available
+		for index := range distribution.Sites {
+			if share := &distribution.Sites[index]; share.Complete {
+				if excess += share.Free; largest == nil || share.Free > largest.Free {
+					largest = share
+				}
+			}
 		}
-		if distribution, code := makeDistribution(readings, notBefore); code == protocol.CodeOK {
+		if excess <= 0 || largest == nil || largest.Free <= 0 {
+			return
+		}
+		largest.Free -= min(excess, largest.Free)
+	}
+}
+
+// GetDistributions omits the deleted pools, and those of which the table has no record.
+func (view *View) GetDistributions(pools []string) (distributions []Distribution) {
+	notBefore := GetOldestCompleteTime()
+	view.table.waitForReading(notBefore, time.Now().Add(statusLoadTimeout))
+	for _, pool := range pools {
+		if distribution, code := view.table.GetPool(pool, notBefore); code == protocol.CodeOK {
 			distributions = append(distributions, distribution)
 		}
 	}
 	return distributions
-}
-
-func makeDistribution(readings []reading, notBefore time.Time) (Distribution, protocol.Code) {
-	status, code := sumReadings(readings, notBefore)
-	shares := make([]SiteShare, len(readings))
-	for siteIndex, reading := range readings {
-		shares[siteIndex] = SiteShare{reading.counters.Free, reading.complete}
-	}
-	return Distribution{status, shares}, code
 }

@@ -22,7 +22,7 @@ func runWithAddedShard(t *testing.T, test func(*testing.T, *testCluster, topolog
 				} else {
 					site.AddedShards = []topology.AddedShard{{MapVersion: 1}}
 				}
-				cluster.aggregators[4] = NewAggregator(cluster.makeBackend(4), 4)
+				cluster.restartAggregators(4, cluster.makeBackend(4))
 				cluster.createPool("show", 10)
 				test(t, cluster, topology.MakeShardID(4, 3))
 			})
@@ -59,12 +59,12 @@ func checkReads(t *testing.T, view *View, expectedAllocated int64) (incompleteCo
 
 func TestReadsStayCompleteThroughGrowth(t *testing.T) {
 	runWithAddedShard(t, func(t *testing.T, cluster *testCluster, added topology.ShardID) {
-		view := New(cluster.makeBackend(0))
+		view := cluster.newView(0)
 		cluster.setUnreachable(added, true) // It has not been created.
 		incompleteCount := checkReads(t, view, 0)
 		cluster.sellAtAddedShard(added)
 		time.Sleep(maxStaleness + time.Millisecond)
-		if incompleteCount += checkReads(t, view, 3) + checkReads(t, New(cluster.makeBackend(0)), 3); incompleteCount > 0 {
+		if incompleteCount += checkReads(t, view, 3) + checkReads(t, cluster.newView(0), 3); incompleteCount > 0 {
 			t.Errorf("incompleteCount=%d", incompleteCount)
 		}
 	})
@@ -79,10 +79,10 @@ func TestOldConfigurationMakesReadsIncomplete(t *testing.T) {
 		}
 		cluster.sellAtAddedShard(added)
 		if siteIndex := added.GetSiteIndex(); cluster.layout.Sites[siteIndex].MapVersion == 0 {
-			cluster.aggregators[siteIndex] = NewAggregator(makeOldBackend(siteIndex), siteIndex)
-			checkReads(t, New(cluster.makeBackend(0)), 3)
+			cluster.restartAggregators(siteIndex, makeOldBackend(siteIndex))
+			checkReads(t, cluster.newView(0), 3)
 		}
-		view := New(makeOldBackend(0))
+		view := New(makeOldBackend(0), 0)
 		checkReads(t, view, 3)
 		export, _ := view.StartExport("show", true)
 		var err error
@@ -100,7 +100,7 @@ func TestAuditPageReadsTheNamesOfAddedShards(t *testing.T) {
 	runWithAddedShard(t, func(t *testing.T, cluster *testCluster, added topology.ShardID) {
 		cluster.sellAtAddedShard(added)
 		cluster.setCounters(added, protocol.PoolCounters{Pool: "lost", Allocated: 2})
-		if page := New(cluster.makeBackend(0)).AuditPools("lost", "", 5); !page.Complete || len(page.Audits) != 1 || page.Audits[0].Balanced {
+		if page := cluster.newView(0).AuditPools("lost", "", 5); !page.Complete || len(page.Audits) != 1 || page.Audits[0].Balanced {
 			t.Errorf("got page=%+v, expected one unbalanced audit", page)
 		}
 	})
@@ -108,7 +108,7 @@ func TestAuditPageReadsTheNamesOfAddedShards(t *testing.T) {
 
 func TestPolledStatusShowsOversellAndDetachedHandoffOfAddedShard(t *testing.T) {
 	runWithAddedShard(t, func(t *testing.T, cluster *testCluster, added topology.ShardID) {
-		view := New(cluster.makeBackend(0))
+		view := cluster.newView(0)
 		checkReads(t, view, 0)
 		cluster.sellAtAddedShard(added)
 		for isDetached, expected := range map[bool]PoolStatus{

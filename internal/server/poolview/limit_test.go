@@ -8,8 +8,8 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-func (cluster *testCluster) cutOriginSite(pool string) {
-	for _, shard := range listSiteShards(cluster.layout, cluster.layout.GetOrigin(pool).GetSiteIndex()) {
+func (cluster *testCluster) cutOriginSite() {
+	for _, shard := range listSiteShards(cluster.layout, cluster.layout.GetOrigin("show").GetSiteIndex()) {
 		cluster.setUnreachable(shard, true)
 	}
 }
@@ -34,18 +34,18 @@ func TestIncompleteReadHasLastKnownLimit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-				cluster.cutOriginSite("show")
+				cluster.cutOriginSite()
 				for index, known := range test.known {
 					cluster.setCounters(cluster.selectRemoteShard("show", index), protocol.PoolCounters{Pool: "show", Allocated: 1, Free: 50, KnownLimit: known})
 				}
 				shardCount := int64(len(test.known))
 				expected := PoolStatus{Name: "show", Limit: test.expected, Allocated: shardCount, Available: 50 * shardCount}
 				for name, read := range readers {
-					if status := read(New(cluster.makeBackend(0))); status != expected {
+					if status := read(cluster.newView(0)); status != expected {
 						t.Errorf("%s: got status=%+v: expected %+v", name, status, expected)
 					}
 				}
-				if audit, _ := New(cluster.makeBackend(0)).AuditPool("show"); audit.Totals.Limit != test.expected {
+				if audit, _ := cluster.newView(0).AuditPool("show"); audit.Totals.Limit != test.expected {
 					t.Errorf("audit: got limit=%d: expected %d", audit.Totals.Limit, test.expected)
 				}
 			})
@@ -55,9 +55,9 @@ func TestIncompleteReadHasLastKnownLimit(t *testing.T) {
 
 func TestDeletedPoolStaysDeletedWithoutItsOrigin(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-		cluster.cutOriginSite("show")
+		cluster.cutOriginSite()
 		cluster.setCounters(cluster.selectRemoteShard("show", 1), protocol.PoolCounters{Pool: "show", Free: 5, Deleted: true})
-		view := New(cluster.makeBackend(0))
+		view := cluster.newView(0)
 		_, statusCode := view.GetPool("show")
 		_, exportCode := view.StartExport("show", true)
 		if pools := view.ListPools(PoolFilter{}).Pools; len(pools) > 0 || statusCode != protocol.CodePoolNotFound || exportCode != protocol.CodePoolNotFound {
@@ -70,11 +70,11 @@ func TestSiteIsReadWithoutItsFirstAggregator(t *testing.T) {
 	for name, read := range readers {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, 6, func(t *testing.T, cluster *testCluster) {
-				cluster.cutOriginSite("show")
+				cluster.cutOriginSite()
 				shard := cluster.selectRemoteShard("show", 3)
 				cluster.setUnreachable(topology.MakeShardID(shard.GetSiteIndex(), 5), true)
 				cluster.setCounters(shard, protocol.PoolCounters{Pool: "show", Free: 5, KnownLimit: protocol.KnownLimit{Limit: 600}})
-				view := New(cluster.makeBackend(0))
+				view := cluster.newView(0)
 				for end := time.Now().Add(3 * remoteTimeout); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 					read(view)
 				}

@@ -40,7 +40,7 @@ func TestPagesHoldEachSelectedPoolOnce(t *testing.T) {
 			}
 		}
 		slices.Sort(names)
-		view := New(cluster.makeBackend(0))
+		view := cluster.newView(0)
 		for range 40 {
 			filter := PoolFilter{Prefix: []string{"", "1", "3", "14", "x"}[random.IntN(5)], Limit: []int{0, 11, 90, 700}[random.IntN(4)]}
 			for range random.IntN(2) * 60 {
@@ -69,10 +69,10 @@ func TestPagingCostIsLinear(t *testing.T) {
 			}
 		}
 		for _, limit := range []int{0, 1000} {
-			cluster.rowCount = 0
-			pools := listAllPages(t, New(cluster.makeBackend(0)), PoolFilter{Limit: limit}, time.Minute)
-			if storedRowCount := poolCount * len(cluster.layout.Sites); len(pools) != poolCount || cluster.rowCount > 3*storedRowCount {
-				t.Errorf("limit=%d: read rowCount=%d of storedRowCount=%d for poolCount=%d", limit, cluster.rowCount, storedRowCount, len(pools))
+			pools := listAllPages(t, cluster.newView(0), PoolFilter{Limit: limit}, time.Minute)
+			_, rowCount := cluster.takeRowCounts()
+			if storedRowCount := poolCount * len(cluster.layout.Sites); len(pools) != poolCount || rowCount > storedRowCount {
+				t.Errorf("limit=%d: read rowCount=%d of storedRowCount=%d for poolCount=%d", limit, rowCount, storedRowCount, len(pools))
 			}
 		}
 	})
@@ -85,7 +85,7 @@ func TestPolledNamesNeverWait(t *testing.T) {
 			filter.Names = append(filter.Names, fmt.Sprint("show-", index))
 			cluster.createPool(filter.Names[index+1], 10)
 		}
-		view := New(cluster.makeBackend(0))
+		view := cluster.newView(0)
 		view.ListPools(filter)
 		for range 30 {
 			time.Sleep(170 * time.Millisecond)
@@ -107,7 +107,7 @@ func TestUnknownNameIsIncompleteWhileItsOriginIsUnreachable(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		cluster.createPool("show", 10)
 		cluster.setUnreachable(cluster.layout.GetOrigin("show"), true)
-		if page := New(cluster.makeBackend(0)).ListPools(PoolFilter{Names: []string{"show"}}); page.Complete {
+		if page := cluster.newView(0).ListPools(PoolFilter{Names: []string{"show"}}); page.Complete {
 			t.Errorf("got page=%+v", page)
 		}
 	})
@@ -116,7 +116,7 @@ func TestUnknownNameIsIncompleteWhileItsOriginIsUnreachable(t *testing.T) {
 func TestListOmitsPoolThatIsNewerThanTheReadingOfItsOrigin(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		cluster.setCounters(cluster.selectRemoteShard("show", 0), protocol.PoolCounters{Pool: "show", Free: 2})
-		if page := New(cluster.makeBackend(0)).ListPools(PoolFilter{}); len(page.Pools) > 0 {
+		if page := cluster.newView(0).ListPools(PoolFilter{}); len(page.Pools) > 0 {
 			t.Errorf("got page=%+v", page)
 		}
 	})

@@ -5,11 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
 // slowDownShard makes each read of the first shard take delay. It returns the most reads that were in progress at once.
@@ -42,7 +40,7 @@ func TestBurstOfAuditsIsBounded(t *testing.T) {
 			var audits sync.WaitGroup
 			var refusalCount atomic.Int64
 			for range viewCount {
-				view := New(cluster.makeBackend(0))
+				view := cluster.newView(0)
 				for range auditCount / viewCount {
 					audits.Go(func() {
 						if audit, code := view.AuditPool("show"); code == protocol.CodeOverloaded {
@@ -57,7 +55,7 @@ func TestBurstOfAuditsIsBounded(t *testing.T) {
 			if getPeakCount() > maxReadCount || refusalCount.Load() == 0 || refusalCount.Load() == auditCount {
 				t.Errorf("viewCount=%d: a shard had %d reads at once, with refusalCount=%d", viewCount, getPeakCount(), refusalCount.Load())
 			}
-			if _, code := New(cluster.makeBackend(0)).AuditPool("show"); code != protocol.CodeOK {
+			if _, code := cluster.newView(0).AuditPool("show"); code != protocol.CodeOK {
 				t.Errorf("got code=%d after the burst", code)
 			}
 		})
@@ -73,7 +71,7 @@ func TestSlowScansDoNotOverlapAndAreComplete(t *testing.T) {
 			cluster.createPool(pool, 1)
 		}
 		getPeakCount := cluster.slowDownShard(remoteTimeout / 4)
-		views := []*View{New(cluster.makeBackend(0)), New(cluster.makeBackend(1))}
+		views := []*View{cluster.newView(0), cluster.newView(1)}
 		var pollers sync.WaitGroup
 		for index := range 30 {
 			pollers.Go(func() {
@@ -89,19 +87,6 @@ func TestSlowScansDoNotOverlapAndAreComplete(t *testing.T) {
 	})
 }
 
-func TestSlowRefreshesOfManyPoolsDoNotOverlap(t *testing.T) {
-	runOnCluster(t, 1, func(t *testing.T, cluster *testCluster) {
-		const fetchCount = 10
-		getPeakCount := cluster.slowDownShard(siteTimeout * 9 / 10)
-		for index := range fetchCount * maxPoolsPerFetch {
-			cluster.aggregators[0].pools.tryRead(fmt.Sprint("pool-", index), time.Now())
-		}
-		if time.Sleep(3 * time.Second); getPeakCount() > 2*fetchCount {
-			t.Errorf("%d fetches ran at once, and one refresh has %d", getPeakCount(), fetchCount)
-		}
-	})
-}
-
 // The page is smaller than sitePageSize, so a size that grew with each empty page would name a new range each time.
 func TestSlowScanOfAFilteredPageIsNotRestarted(t *testing.T) {
 	runOnCluster(t, 1, func(t *testing.T, cluster *testCluster) {
@@ -111,7 +96,7 @@ func TestSlowScanOfAFilteredPageIsNotRestarted(t *testing.T) {
 			cluster.createPool(pool, 1)
 		}
 		getPeakCount := cluster.slowDownShard(siteTimeout * 9 / 10)
-		page := New(cluster.makeBackend(0)).ListPools(PoolFilter{Prefix: "pool-", Limit: 3 * testPageSize})
+		page := cluster.newView(0).ListPools(PoolFilter{Prefix: "pool-", Limit: 3 * testPageSize})
 		if !page.Complete || len(page.Pools) != 3*testPageSize || getPeakCount() != 1 {
 			t.Errorf("got complete=%t and pool_count=%d, with %d scans at once", page.Complete, len(page.Pools), getPeakCount())
 		}
@@ -127,7 +112,7 @@ func TestBurstOfDistinctFiltersIsBounded(t *testing.T) {
 			var lists sync.WaitGroup
 			var completeCount atomic.Int64
 			for viewIndex := range viewCount {
-				view := New(cluster.makeBackend(0))
+				view := cluster.newView(0)
 				for index := range listCount / viewCount {
 					lists.Go(func() {
 						page := view.ListPools(PoolFilter{Cursor: fmt.Sprint(viewIndex, index)})
@@ -139,10 +124,10 @@ func TestBurstOfDistinctFiltersIsBounded(t *testing.T) {
 					})
 				}
 			}
-			if lists.Wait(); getPeakCount() > maxScanCount || completeCount.Load() < maxScanCount {
+			if lists.Wait(); getPeakCount() > 1 || completeCount.Load() < listCount {
 				t.Errorf("viewCount=%d: a shard had %d reads at once, with completeCount=%d", viewCount, getPeakCount(), completeCount.Load())
 			}
-			if page := New(cluster.makeBackend(0)).ListPools(PoolFilter{}); !page.Complete {
+			if page := cluster.newView(0).ListPools(PoolFilter{}); !page.Complete {
 				t.Errorf("got page=%+v after the burst", page)
 			}
 		})
@@ -151,98 +136,16 @@ func TestBurstOfDistinctFiltersIsBounded(t *testing.T) {
 
 func TestBurstOfLongListsIsBounded(t *testing.T) {
 	runOnCluster(t, 1, func(t *testing.T, cluster *testCluster) {
-		const pageCount = 3
-		var laterPageCount atomic.Int64
-		rows := make([]protocol.PoolCounters, sitePageSize)
-		view := New(&apitest.Backend{Cluster: cluster.layout, Respond: func(request protocol.Request) protocol.Response {
-			report := &protocol.Report{}
-			if cursor := request.Query.Cursor; request.Query.Shard == 0 && len(cursor) < pageCount {
-				report.Pools, report.NextCursor = rows, cursor+"x"
-				if len(cursor) == 1 {
-					laterPageCount.Add(1)
-				}
-				time.Sleep(viewQueueTimeout)
+		cluster.createPools(rowsPerLock + 1)
+		view := cluster.newView(0)
+		for range maxLongListCount {
+			if page := view.ListPools(PoolFilter{}); !page.Complete {
+				t.Fatalf("got an incomplete page with overloaded=%t", page.IsOverloaded)
 			}
-			return protocol.Response{Code: protocol.CodeOK, Report: report}
-		}})
-		for round := range int64(2) {
-			var lists sync.WaitGroup
-			for index := range 3 * maxLongScanCount {
-				lists.Go(func() {
-					if page := view.ListPools(PoolFilter{Prefix: fmt.Sprint(round, index)}); page.Complete == page.IsOverloaded {
-						t.Errorf("got page=%+v, expected a complete one or a refusal", page)
-					}
-				})
-			}
-			if lists.Wait(); laterPageCount.Load() != (round+1)*maxLongScanCount {
-				t.Errorf("round=%d: %d scans have read a second page, expected %d in each round", round, laterPageCount.Load(), maxLongScanCount)
-			}
+			view.table.longListLimit.admitRead(MaxAuditPageSize)
 		}
-	})
-}
-
-func TestCachedListsAreBoundedAndExpire(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		rows := make([]protocol.PoolCounters, sitePageSize)
-		cache := newListCache(maxStaleness, func(nameRange, bool) poolList { return poolList{pools: rows, readAt: time.Now(), complete: true} })
-		getListCount := func() int {
-			synctest.Wait()
-			cache.mutex.Lock()
-			defer cache.mutex.Unlock()
-			return len(cache.finished)
-		}
-		for limit := range 1000 {
-			cache.getList(nameRange{limit: limit})
-		}
-		if listCount := getListCount(); listCount*len(rows) > maxCachedCost {
-			t.Errorf("the cache keeps listCount=%d", listCount)
-		}
-		if time.Sleep(maxIncompleteAge); getListCount() > 0 || cache.cachedCost != 0 {
-			t.Errorf("an idle cache keeps listCount=%d with cachedCost=%d", getListCount(), cache.cachedCost)
-		}
-	})
-}
-
-func TestBurstOfListsByNameIsBounded(t *testing.T) {
-	runOnCluster(t, 1, func(t *testing.T, cluster *testCluster) {
-		cluster.setUnreachable(0, true)
-		view := New(cluster.makeBackend(0))
-		var lists sync.WaitGroup
-		var refusalCount atomic.Int64
-		for range 2000 {
-			lists.Go(func() {
-				if view.ListPools(PoolFilter{Names: []string{"show"}}).IsOverloaded {
-					refusalCount.Add(1)
-				}
-			})
-		}
-		if lists.Wait(); refusalCount.Load() == 0 || refusalCount.Load() > 1000 {
-			t.Errorf("got refusalCount=%d, expected 1 to 1000", refusalCount.Load())
-		}
-	})
-}
-
-func TestCallersOfOneFilterShareItsEncoding(t *testing.T) {
-	runOnCluster(t, 1, func(t *testing.T, cluster *testCluster) {
-		view := New(cluster.makeBackend(0))
-		var lists sync.WaitGroup
-		var encodingCount atomic.Int64
-		encodePage := func(page PoolPage) []byte {
-			encodingCount.Add(1)
-			return []byte(page.Pools[0].Name)
-		}
-		for _, pool := range []string{"club", "show"} {
-			cluster.createPool(pool, 10)
-			for range 50 {
-				lists.Go(func() {
-					if encoded, _ := view.EncodePools(PoolFilter{Prefix: pool}, encodePage); string(encoded) != pool {
-						t.Errorf("prefix=%q: got encoded=%q", pool, encoded)
-					}
-				})
-			}
-		}
-		if lists.Wait(); encodingCount.Load() != 2 {
-			t.Errorf("got encodingCount=%d for two filters", encodingCount.Load())
+		if long, short := view.ListPools(PoolFilter{}), view.ListPools(PoolFilter{Limit: 10}); !long.IsOverloaded || !short.Complete {
+			t.Errorf("got overloaded=%t for a long list, and complete=%t for a short one", long.IsOverloaded, short.Complete)
 		}
 	})
 }

@@ -55,60 +55,40 @@ func makeRequests(operation protocol.Operation, shards []topology.ShardID, query
 // totals holds pool counters that were summed over some shards.
 type totals struct {
 	pools map[string]protocol.PoolCounters
-	// readAt is no later than the instant at which any of the shards was read.
-	readAt    time.Time
-	startedAt time.Time
 	// complete is set if every shard responded.
 	complete bool
 	// execute returns one response per request.
 	execute func(requests []protocol.Request) []protocol.Response
-	// isOrigin, unless it is nil, reports whether the reports of source include the origin of pool. originPools is the set of
-	// pools that such a report had.
-	isOrigin    func(source topology.ShardID, pool string) bool
-	originPools map[string]bool
 }
 
 func newTotals(execute func(requests []protocol.Request) []protocol.Response) *totals {
-	now := time.Now()
-	return &totals{pools: map[string]protocol.PoolCounters{}, originPools: map[string]bool{}, startedAt: now, readAt: now, complete: true, execute: execute}
+	return &totals{pools: map[string]protocol.PoolCounters{}, complete: true, execute: execute}
 }
 
-func (sum *totals) addResponse(source topology.ShardID, response protocol.Response) {
+func (sum *totals) addResponse(response protocol.Response) {
 	if response.Code != protocol.CodeOK {
 		sum.complete = false
 		return
 	}
 	report := response.Report
-	if readAt := sum.startedAt.Add(-time.Duration(report.AgeMillis) * time.Millisecond); readAt.Before(sum.readAt) {
-		sum.readAt = readAt
-	}
 	sum.complete = sum.complete && !report.Incomplete
 	for _, counters := range report.Pools {
 		sum.pools[counters.Pool] = addCounters(sum.pools[counters.Pool], counters)
-		if sum.isOrigin != nil && sum.isOrigin(source, counters.Pool) {
-			sum.originPools[counters.Pool] = true
-		}
 	}
 }
 
 // addPages executes the requests, and returns those for the next pages, which are twice as large.
 func (sum *totals) addPages(requests []protocol.Request) (nextRequests []protocol.Request) {
 	for index, response := range sum.execute(requests) {
-		if sum.addResponse(requests[index].Query.Shard, response); response.Code != protocol.CodeOK || response.Report.NextCursor == "" {
+		if sum.addResponse(response); response.Code != protocol.CodeOK || response.Report.NextCursor == "" {
 			continue
 		}
 		next := makeNextPageRequest(requests[index], response.Report.NextCursor)
-		if len(response.Report.Pools) > 0 { // After an empty page, another size would start a scan beside the unfinished one.
-			next.Query.PageSize = min(2*next.Query.PageSize, sitePageSize)
-		}
+		next.Query.PageSize = min(2*next.Query.PageSize, sitePageSize)
 		nextRequests = append(nextRequests, next)
 	}
 	return nextRequests
 }
-
-// lacksOrigin reports whether a pool of a complete sum was created after its origin was read. Only the origin's part holds
-// a pool's limit, so such a pool must be omitted.
-func (sum *totals) lacksOrigin(pool string) bool { return sum.complete && !sum.originPools[pool] }
 
 func makeNextPageRequest(request protocol.Request, cursor string) protocol.Request {
 	query := *request.Query

@@ -20,6 +20,10 @@ type aggregatorSelector struct {
 	failureCount          atomic.Int64
 }
 
+func newAggregatorSelector(cluster *topology.Cluster, siteIndex int) *aggregatorSelector {
+	return &aggregatorSelector{siteIndex: siteIndex, shardCount: cluster.Sites[siteIndex].GetInitialShardCount()}
+}
+
 // selectShard returns the current candidate. Overlapping reads of one candidate count as one failure.
 func (selector *aggregatorSelector) selectShard() (shard topology.ShardID, recordFailure func()) {
 	failureCount := selector.failureCount.Load()
@@ -28,20 +32,15 @@ func (selector *aggregatorSelector) selectShard() (shard topology.ShardID, recor
 	return topology.MakeShardID(selector.siteIndex, selector.shardCount-1-offset), recordFailure
 }
 
-// readAggregator reads one site. If a candidate fails before remoteTimeout it asks the next, so that a failed shard hides no other.
-func (view *View) readAggregator(selector *aggregatorSelector, query protocol.Query) (response protocol.Response) {
-	startedAt := time.Now()
-	for range aggregatorCandidateCount {
-		shard, recordFailure := selector.selectShard()
-		response = executeWithin(view.backend, remoteTimeout, makeRequests(protocol.OperationReadSite, []topology.ShardID{shard}, query)...)[0]
-		if response.Code == protocol.CodeOK {
-			break
-		}
-		if recordFailure(); time.Since(startedAt) >= remoteTimeout {
-			break
-		}
+// fetchChanges reads a table of the current candidate. A refusal keeps the candidate, since a snapshot would add to the load.
+func (selector *aggregatorSelector) fetchChanges(backend *MapTracker, timeout time.Duration, query protocol.Query) *protocol.ChangePage {
+	shard, recordFailure := selector.selectShard()
+	query.Shard = shard
+	response := executeWithin(backend, timeout, protocol.Request{Operation: protocol.OperationReadSite, Query: &query})[0]
+	if response.Code != protocol.CodeOK && response.Code != protocol.CodeOverloaded {
+		recordFailure()
 	}
-	return response
+	return getChanges(response)
 }
 
 // makeSiteRequests returns one request per site, for executeAtSites.

@@ -49,7 +49,7 @@ func TestCompleteReadIsAtMostOneSecondStale(t *testing.T) {
 					}
 				}()
 				random := rand.New(rand.NewPCG(1, 2))
-				views := []*View{New(cluster.makeBackend(0)), New(cluster.makeBackend(3))}
+				views := []*View{cluster.newView(0), cluster.newView(3)}
 				for range 300 {
 					time.Sleep(time.Duration(math.Pow(15_000, random.Float64())) * time.Millisecond)
 					calledAtMillis := time.Since(startedAt).Milliseconds()
@@ -68,7 +68,7 @@ func TestPolledReadWaitsOnlyAtTheStartOfAnOutage(t *testing.T) {
 			t.Run(name+"/"+shardRole, func(t *testing.T) {
 				runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 					cluster.createPool("show", 10)
-					view := New(cluster.makeBackend(0))
+					view := cluster.newView(0)
 					poll := func(duration time.Duration) (status PoolStatus, waited time.Duration) {
 						for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 							calledAt := time.Now()
@@ -100,13 +100,13 @@ func TestUnreachableRightsAreNotAvailable(t *testing.T) {
 						Pool: "show", Limit: 10, Allocated: -1, Free: 4, KnownLimit: protocol.KnownLimit{Limit: 10},
 					})
 					cluster.setCounters(remote, protocol.PoolCounters{Pool: "show", Allocated: 2, Free: 5})
-					polledView := New(cluster.makeBackend(0))
+					polledView := cluster.newView(0)
 					if status := read(polledView); status.Available != 9 {
 						t.Errorf("got status=%+v: expected available=9", status)
 					}
 					cluster.setUnreachable(remote, true)
 					time.Sleep(5 * time.Second)
-					for _, view := range []*View{polledView, New(cluster.makeBackend(0))} {
+					for _, view := range []*View{polledView, cluster.newView(0)} {
 						if status := read(view); status.Complete || status.Available != 4 || status.Allocated < 0 || status.Held < 0 {
 							t.Errorf("got status=%+v: expected available=4", status)
 						}
@@ -121,7 +121,7 @@ func TestOwnCreationAndDeletionAreVisibleAtOnce(t *testing.T) {
 	for name, read := range readers {
 		t.Run(name, func(t *testing.T) {
 			runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-				view := New(cluster.makeBackend(0))
+				view := cluster.newView(0)
 				expectLimit := func(limit int64) {
 					t.Helper()
 					if status := read(view); status.Limit != limit {
@@ -144,7 +144,7 @@ func TestOwnCreationAndDeletionAreVisibleAtOnce(t *testing.T) {
 
 func TestOnlyTheOriginSaysNotFound(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-		view, origin := New(cluster.makeBackend(0)), cluster.layout.GetOrigin("show")
+		view, origin := cluster.newView(0), cluster.layout.GetOrigin("show")
 		expectCode := func(expected protocol.Code) {
 			t.Helper()
 			_, statusCode := view.GetPool("show")
@@ -167,7 +167,7 @@ func TestMessagesGrowWithNodesTimesSites(t *testing.T) {
 		cluster.createPool("show", 10)
 		var pollers sync.WaitGroup
 		for index := range nodeCount {
-			view := New(cluster.makeBackend(index % 5))
+			view := cluster.newView(index % 5)
 			pollers.Go(func() {
 				for range 10 * seconds {
 					view.GetPool("show")
@@ -193,7 +193,7 @@ func TestListFollowsPages(t *testing.T) {
 			cluster.createPool(pool, 10)
 			cluster.setCounters(cluster.selectRemoteShard(pool, 1), protocol.PoolCounters{Pool: pool, Allocated: 3})
 		}
-		page := New(cluster.makeBackend(0)).ListPools(PoolFilter{})
+		page := cluster.newView(0).ListPools(PoolFilter{})
 		pools, complete := page.Pools, page.Complete
 		if len(pools) != poolCount || !complete {
 			t.Fatalf("got pool_count=%d complete=%t", len(pools), complete)

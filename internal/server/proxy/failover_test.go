@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
@@ -32,7 +33,7 @@ func TestIDsLeaveDeadSiteAndReturn(t *testing.T) {
 	// If nyc took over the larger limit, the two sites' calls could hold every connection.
 	limiter := proxy.proxy.callLimiter
 	for range limiter.remoteLimit {
-		_ = limiter.acquireSlot("nyc", "fra", 2)
+		_ = limiter.acquireSlot(admission.ClassCompletion, "nyc", "fra", 2)
 	}
 	proxy.sendCall("POST /v1/grants/@nyc:a/cancel", "").AssertContains(t, http.StatusServiceUnavailable, "in progress for site=nyc")
 	listener, err := net.Listen("tcp", cluster.GetNode(0).ClientAddress)

@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
+	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
@@ -36,6 +37,7 @@ type relay struct {
 	*httpapi.Frontend
 	config        relayConfig
 	handleMonitor fasthttp.RequestHandler
+	pools         *poolTable
 	// eventSlots has an element for each read of the feed in progress.
 	eventSlots chan struct{}
 	// lifetime ends when Shutdown starts.
@@ -47,7 +49,7 @@ type relayHandler func(*relay, *httpapi.Exchange, *httpapi.Route, *upstream)
 
 // newRelay returns a relay that is not yet listening.
 func newRelay(config relayConfig) *relay {
-	relay := &relay{config: config, handleMonitor: fasthttpadaptor.NewFastHTTPHandler(config.Monitor)}
+	relay := &relay{config: config, pools: newPoolTable(config.Registry), handleMonitor: fasthttpadaptor.NewFastHTTPHandler(config.Monitor)}
 	relay.lifetime, relay.endLifetime = context.WithCancel(context.Background())
 	relay.Frontend = httpapi.NewFrontend(relay.handleRequest, func(*httpapi.Problem) {}, config.Logger)
 	relay.eventSlots = make(chan struct{}, min(maxEventReads, relay.GetConnectionLimit()/connectionsPerEventRead))
@@ -65,6 +67,10 @@ func selectRelayHandler(route *httpapi.Route) relayHandler {
 		return (*relay).handleIDs
 	case "/v1/batch":
 		return (*relay).handleBatch
+	case "/v1/pools/{pool}":
+		return (*relay).handlePool
+	case "/v1/pools":
+		return (*relay).handlePoolList
 	case "/v1/events":
 		return (*relay).handleEvents
 	case "/v1/audits", "/v1/cluster", "/v1/cluster/status":
@@ -79,6 +85,7 @@ func selectRelayHandler(route *httpapi.Route) relayHandler {
 // Shutdown closes the listener and waits until every request in progress has its response or ctx ends.
 func (relay *relay) Shutdown(ctx context.Context) error {
 	relay.endLifetime()
+	relay.pools.table.Close()
 	return relay.DrainConnections(ctx)
 }
 
@@ -107,6 +114,9 @@ func (relay *relay) admitCaller(exchange *httpapi.Exchange, route *httpapi.Route
 	case originErr != nil && !route.IsHealthCheck():
 		relay.Reject(exchange, httpapi.ProblemForbidden, originErr.Error())
 	case route.IsHealthCheck() || route.Pattern == "/metrics":
+		if !relay.WaitForAdmission(exchange, admission.ClassControl) {
+			break
+		}
 		httpapi.DiscardBody(exchange.GetRequestCtx()) // The adaptor would buffer a body of any size.
 		exchange.GetRequestCtx().Request.ResetBody()
 		relay.handleMonitor(exchange.GetRequestCtx())
@@ -130,7 +140,7 @@ func (relay *relay) forwardRequest(exchange *httpapi.Exchange, route *httpapi.Ro
 		return false
 	}
 	defer exchange.RunAfterResponse(upstream.ReleaseReference)
-	if !relay.ReadBody(exchange) {
+	if !relay.AdmitRequest(exchange, route) {
 		return false
 	}
 	switch {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
@@ -16,6 +17,7 @@ type streamItem struct {
 	Line      []byte
 	// IsInBatch is false if the item occupies a connection by itself.
 	IsInBatch bool
+	Class     admission.Class
 }
 
 // itemSender returns a node's response of any status, or else an error.
@@ -73,7 +75,7 @@ func (relay *relay) handleBatch(exchange *httpapi.Exchange, _ *httpapi.Route, up
 
 // makeItem encodes request in buffer.
 func makeItem(buffer []byte, request *protocol.Request, isInBatch bool) streamItem {
-	return streamItem{httpapi.GetOperationName(request.Operation), request.ID, httpapi.AppendStreamCall(buffer, request), isInBatch}
+	return streamItem{httpapi.GetOperationName(request.Operation), request.ID, httpapi.AppendStreamCall(buffer, request), isInBatch, request.Operation.GetClass()}
 }
 
 // waitForResult returns a node's response, or else a problem of the relay's own.

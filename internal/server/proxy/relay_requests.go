@@ -19,7 +19,7 @@ const (
 	relayChunkSize     = 16 << 10
 )
 
-var relayedResponseHeaders = []string{"Content-Type", "Retry-After", "WWW-Authenticate", httpapi.ReplayedHeader}
+var relayedResponseHeaders = []string{"Content-Type", "Content-Encoding", "ETag", "Vary", "Retry-After", "WWW-Authenticate", httpapi.ReplayedHeader}
 
 // relayRequest sends the call to a node over HTTP, and copies the response.
 func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Route, upstream *upstream) {
@@ -31,7 +31,7 @@ func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Rout
 		defer watchCaller(exchange.GetSocket(), cancel)()
 	}
 	header := http.Header{}
-	for _, name := range []string{"Accept", "Idempotency-Key"} {
+	for _, name := range []string{"Accept", "Accept-Encoding", "If-None-Match", "Idempotency-Key"} {
 		if value := exchange.GetRequestCtx().Request.Header.Peek(name); len(value) > 0 {
 			header.Set(name, string(value))
 		}

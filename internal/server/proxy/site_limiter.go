@@ -5,10 +5,14 @@ import (
 	"sync"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/base/admission"
 )
 
 // maxBatchItems is the limit of the proxy's own site, and also that of all other sites together.
 const maxBatchItems = 16_000
+
+// reserveDivisor makes each admission class leave that fraction of a limit to the more urgent ones.
+const reserveDivisor = 16
 
 // siteLimiter bounds the calls in progress by home site. Calls for an unreachable site last a thousand times longer
 // than the others, so they would fill any shared limit. Each site therefore has a fixed share.
@@ -25,11 +29,12 @@ func newSiteLimiter(localLimit, remoteLimit int) *siteLimiter {
 }
 
 // acquireSlot returns nil if the caller may send a call to site, and must then call releaseSlot.
-func (limiter *siteLimiter) acquireSlot(site, localSite string, siteCount int) error {
+func (limiter *siteLimiter) acquireSlot(class admission.Class, site, localSite string, siteCount int) error {
 	limit := limiter.localLimit
 	if site != localSite {
 		limit = limiter.remoteLimit / max(1, siteCount-1)
 	}
+	limit -= limit * int(class) / reserveDivisor
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	if limiter.callCounts[site] >= limit {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
@@ -57,7 +58,7 @@ func TestLocalBatchItemsAreBoundedAndReleased(t *testing.T) {
 	token := fixture.formatAuthorization(credentials.RoleSell)
 	fixture.sendCall("POST /v1/batch", cancelBatch, token).AssertContains(t, http.StatusOK, "granted")
 	for index := range maxBatchItems {
-		if err := fixture.proxy.batchLimiter.acquireSlot("fra", "fra", 2); err != nil {
+		if err := fixture.proxy.batchLimiter.acquireSlot(admission.ClassCompletion, "fra", "fra", 2); err != nil {
 			t.Fatalf("slot index=%d is in use after the batch completed: %v", index, err)
 		}
 	}
@@ -71,7 +72,7 @@ func TestSingleCallsForUnreachableSiteLeaveConnectionsFree(t *testing.T) {
 		t.Errorf("localLimit=%d and remoteLimit=%d can fill connectionLimit=%d", limiter.localLimit, limiter.remoteLimit, limit)
 	}
 	for range limiter.remoteLimit - 1 { // This saves thousands of connections.
-		_ = limiter.acquireSlot("nyc", "fra", 2)
+		_ = limiter.acquireSlot(admission.ClassCompletion, "nyc", "fra", 2)
 	}
 	var callers sync.WaitGroup
 	defer callers.Wait()
@@ -80,4 +81,14 @@ func TestSingleCallsForUnreachableSiteLeaveConnectionsFree(t *testing.T) {
 	apitest.WaitUntil(t, "the call waits", func() bool { return fixture.readMetric(`escrowd_proxy_calls_in_progress{home_site="nyc"}`) == 1 })
 	fixture.sendCall("POST /v1/grants/@nyc:b/cancel", "", token).AssertContains(t, http.StatusServiceUnavailable, "in progress for site=nyc")
 	fixture.sendCall("POST /v1/grants/@fra:b/cancel", "", token).AssertContains(t, http.StatusOK, "granted")
+}
+
+func TestOrdersLeaveSlotsToCompletions(t *testing.T) {
+	fixture := startFixture(t, apitest.RespondWithSuccess)
+	token, limiter := fixture.formatAuthorization(credentials.RoleSell), fixture.proxy.callLimiter
+	for range limiter.localLimit {
+		_ = limiter.acquireSlot(admission.ClassOrder, "fra", "fra", 2)
+	}
+	fixture.sendCall("POST /v1/grants", `{"id":"@fra:a","pool":"show","quantity":1}`, token).AssertContains(t, http.StatusServiceUnavailable, "in progress for site=fra")
+	fixture.sendCall("POST /v1/grants/@fra:a/cancel", "", token).AssertContains(t, http.StatusOK, "granted")
 }

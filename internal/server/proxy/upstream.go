@@ -37,6 +37,8 @@ type upstream struct {
 	client              atomic.Pointer[client.Client]
 	canSell, isVerified atomic.Bool
 
+	readPermit readPermit
+
 	// upstreamSet.mutex guards these.
 	referenceCount int
 	usedAt         time.Time
@@ -150,7 +152,7 @@ func (upstream *upstream) AdmitItem(item streamItem) (itemSender, error) {
 	}
 	site, err := connected.GetHomeSite(item.GrantID)
 	if err == nil {
-		err = limiter.acquireSlot(site, connected.GetPreferredSite(), connected.GetSiteCount())
+		err = limiter.acquireSlot(item.Class, site, connected.GetPreferredSite(), connected.GetSiteCount())
 	}
 	if err != nil {
 		proxy.recordResult(item.Operation, site, err)

@@ -77,8 +77,8 @@ func (transport *Transport) admitConnection(ctx context.Context, conn net.Conn) 
 		source, err = transport.acceptHandshake(connection)
 		return err
 	})
-	if err == nil {
-		source.adoptConnection(&source.accepted, connection)
+	if err == nil && !source.adoptConnection(&source.accepted, connection) {
+		source.serveFormerProcess(ctx, connection)
 	}
 	return err
 }

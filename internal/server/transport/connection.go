@@ -36,6 +36,8 @@ type connection struct {
 	stream net.Conn
 	// hasIntermediary is set if the two ends see different source addresses, as behind a TCP proxy or NAT.
 	hasIntermediary bool
+	// process is that of the other end.
+	process processID
 }
 
 func (transport *Transport) newConnection(conn net.Conn) (*connection, error) {
@@ -83,8 +85,15 @@ func (connection *connection) runHandshake(ctx context.Context, handshake func()
 	return nil
 }
 
-// initiateHandshake is the dialler's side: hello, the acceptor's hello, and the source addresses.
+// initiateHandshake is the dialler's side: hello, the acceptor's hello, and the endpoints.
 func (transport *Transport) initiateHandshake(connection *connection, peerID topology.NodeID) error {
+	if err := transport.exchangeHellos(connection, peerID); err != nil {
+		return err
+	}
+	return transport.exchangeEndpoints(connection, connection.socket.tcp.LocalAddr())
+}
+
+func (transport *Transport) exchangeHellos(connection *connection, peerID topology.NodeID) error {
 	if transport.credentials != nil {
 		connection.stream = tls.Client(connection.link, transport.credentials.GetPeerConfig(transport.getNode(peerID).Name))
 	}
@@ -101,17 +110,24 @@ func (transport *Transport) initiateHandshake(connection *connection, peerID top
 	if received.Source != peerID {
 		return fmt.Errorf("node id=%#x responded, expected id=%#x", received.Source, peerID)
 	}
-	return connection.exchangeSourceAddresses(connection.socket.tcp.LocalAddr())
+	return nil
 }
 
-// exchangeSourceAddresses sets hasIntermediary. source is the dialler's address as this end sees it.
-func (connection *connection) exchangeSourceAddresses(source net.Addr) error {
-	ownHash, peerHash := xxhash.Sum64String(source.String()), uint64(0)
-	if err := binary.Write(connection.stream, binary.LittleEndian, ownHash); err != nil {
+// endpoint is the second message in each direction.
+type endpoint struct {
+	// SourceHash is that of the dialler's address as the sender sees it.
+	SourceHash uint64
+	Process    processID
+}
+
+// exchangeEndpoints sets hasIntermediary and process.
+func (transport *Transport) exchangeEndpoints(connection *connection, source net.Addr) error {
+	sent, received := endpoint{xxhash.Sum64String(source.String()), transport.process}, endpoint{}
+	if err := binary.Write(connection.stream, binary.LittleEndian, sent); err != nil {
 		return err
 	}
-	err := binary.Read(connection.stream, binary.LittleEndian, &peerHash)
-	connection.hasIntermediary = peerHash != ownHash
+	err := binary.Read(connection.stream, binary.LittleEndian, &received)
+	connection.hasIntermediary, connection.process = received.SourceHash != sent.SourceHash, received.Process
 	return err
 }
 
@@ -137,9 +153,9 @@ func (transport *Transport) acceptHandshake(connection *connection) (*peer, erro
 			return nil, err
 		}
 	}
-	// A node that resumes from a pause accepts dials that were abandoned long ago. They never send their address,
+	// A node that resumes from a pause accepts dials that were abandoned long ago. They never send their endpoint,
 	// so they cannot replace a live connection.
-	return source, connection.exchangeSourceAddresses(connection.socket.tcp.RemoteAddr())
+	return source, transport.exchangeEndpoints(connection, connection.socket.tcp.RemoteAddr())
 }
 
 func (transport *Transport) writeHello(connection *connection, destination topology.NodeID) error {

@@ -120,17 +120,20 @@ func (peer *peer) acquireDialPermit(isRetry bool) bool {
 	return !isRetry || peer.transport.redialLimiter.Allow()
 }
 
-func (peer *peer) attemptConnect(ctx context.Context, results chan<- connectResult) {
+func (peer *peer) dialAddress(ctx context.Context) (net.Conn, error) {
 	transport := peer.transport
-	transport.dials.Add(1)
-	attemptContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	startTime := time.Now()
-	if transport.emulator != nil && transport.emulator.WaitForConnect(attemptContext, transport.node.GetSiteIndex(), peer.id.GetSiteIndex()) != nil {
-		return
+	if transport.emulator != nil && transport.emulator.WaitForConnect(ctx, transport.node.GetSiteIndex(), peer.id.GetSiteIndex()) != nil {
+		return nil, os.ErrDeadlineExceeded
 	}
-	dialer := net.Dialer{KeepAlive: -1}
-	conn, err := dialer.DialContext(attemptContext, "tcp", transport.getNode(peer.id).PeerAddress)
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", transport.getNode(peer.id).PeerAddress)
+}
+
+func (peer *peer) attemptConnect(ctx context.Context, results chan<- connectResult) {
+	peer.transport.dials.Add(1)
+	startTime := time.Now()
+	conn, err := peer.dialAddress(ctx)
 	if os.IsTimeout(err) {
 		return
 	}

@@ -64,6 +64,7 @@ type peer struct {
 	demandDeadline time.Duration
 	liveness
 	forwarding
+	identity
 }
 
 // sendFrame sends on the direct path, and dials it if necessary.
@@ -143,13 +144,16 @@ func (peer *peer) expirePendingFrames(now time.Duration) {
 }
 
 // adoptConnection makes a connection that has completed its handshake the current one. The slot is
-// &peer.dialled or &peer.accepted.
-func (peer *peer) adoptConnection(slot **connection, adopted *connection) {
+// &peer.dialled or &peer.accepted. It returns false, and leaves the connection open, for a former process.
+func (peer *peer) adoptConnection(slot **connection, adopted *connection) bool {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	if peer.isClosed {
 		adopted.closeGracefully()
-		return
+		return true
+	}
+	if !peer.admitProcess(adopted.process, slot == &peer.dialled) {
+		return false
 	}
 	if peer.isUnresponsive.Load() {
 		peer.closeConnections((*connection).discardAndClose)
@@ -168,6 +172,7 @@ func (peer *peer) adoptConnection(slot **connection, adopted *connection) {
 		peer.writeFrame(now, frame.header, frame.payload)
 	}
 	peer.pending, peer.pendingSize = nil, 0
+	return true
 }
 
 // dropConnection forgets a connection whose reader has failed, and reports whether it was the last.
@@ -175,12 +180,7 @@ func (peer *peer) dropConnection(failed *connection, cause error) bool {
 	failed.discardAndClose()
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	switch failed {
-	case peer.dialled:
-		peer.dialled, peer.current = nil, peer.accepted
-	case peer.accepted:
-		peer.accepted, peer.current = nil, peer.dialled
-	default:
+	if !peer.removeConnection(failed) {
 		return false
 	}
 	level := slog.LevelInfo
@@ -189,6 +189,19 @@ func (peer *peer) dropConnection(failed *connection, cause error) bool {
 	}
 	peer.transport.logger.Log(peer.transport.lifetime, level, "peer connection closed", "peer", peer.getName(), "cause", cause)
 	return peer.current == nil
+}
+
+// removeConnection reports whether the connection was in use. It requires the mutex.
+func (peer *peer) removeConnection(removed *connection) bool {
+	switch removed {
+	case peer.dialled:
+		peer.dialled, peer.current = nil, peer.accepted
+	case peer.accepted:
+		peer.accepted, peer.current = nil, peer.dialled
+	default:
+		return false
+	}
+	return true
 }
 
 // closeConnections requires the mutex.

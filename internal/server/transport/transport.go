@@ -38,6 +38,9 @@ type Config struct {
 	// ReportDisconnect, unless nil, is called when the other end has closed a peer's last connection,
 	// after that connection's last Receive.
 	ReportDisconnect func(peer topology.NodeID)
+	// AnswerFormerProcess replaces Receive for a process that has the peer's id, but not its configured address. Unless it
+	// returns nil, that process gets the result as a payload. It may be nil.
+	AnswerFormerProcess func(peer topology.NodeID, payload []byte) []byte
 	// GetClusterVersion is called concurrently, in each handshake.
 	GetClusterVersion func() protocol.Version
 }
@@ -65,7 +68,9 @@ type Transport struct {
 	receive          func(from topology.NodeID, payload []byte)
 	reportDisconnect func(peer topology.NodeID)
 
-	getClusterVersion func() protocol.Version
+	process             processID
+	answerFormerProcess func(peer topology.NodeID, payload []byte) []byte
+	getClusterVersion   func() protocol.Version
 
 	startTime  time.Time
 	lifetime   context.Context
@@ -78,7 +83,7 @@ type Transport struct {
 	hasDialledGateways atomic.Bool
 	// absenceLogLimiter is shared by the peers that have never been connected, and timeoutLogLimiter by the others.
 	absenceLogLimiter, timeoutLogLimiter *rate.Limiter
-	redialLimiter                        *rate.Limiter
+	redialLimiter, verificationLimiter   *rate.Limiter
 	tickRequests                         protocol.Wakeup
 
 	messagesSent, bytesSent, messagesRelayed, messagesDropped, dials atomic.Uint64
@@ -119,7 +124,10 @@ func New(config Config) *Transport {
 		startTime:        time.Now(),
 		redialLimiter:    rate.NewLimiter(redialRate, redialBurst),
 
-		getClusterVersion: config.GetClusterVersion,
+		process:             newProcessID(),
+		verificationLimiter: rate.NewLimiter(verificationRate, 1),
+		answerFormerProcess: config.AnswerFormerProcess,
+		getClusterVersion:   config.GetClusterVersion,
 	}
 	transport.absenceLogLimiter = rate.NewLimiter(rate.Every(absenceLogInterval), 1)
 	transport.timeoutLogLimiter = rate.NewLimiter(rate.Every(time.Second), timeoutLogBurst)
@@ -167,9 +175,12 @@ func (transport *Transport) SetCluster(cluster *topology.Cluster) {
 	for _, sitePeers := range next.peers {
 		next.gatewayOrders = append(next.gatewayOrders, orderGateways(sitePeers, transport.node))
 	}
-	for peer := range transport.layout.Swap(next).rangePeers {
+	previous := transport.layout.Swap(next)
+	for peer := range previous.rangePeers {
 		if transport.getPeer(peer.id) == nil {
 			peer.closePermanently()
+		} else if previous.cluster.GetNode(peer.id).PeerAddress != cluster.GetNode(peer.id).PeerAddress {
+			peer.forgetAddressOwner()
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
@@ -24,6 +26,8 @@ type Backend struct {
 	Respond func(protocol.Request) protocol.Response
 	// Observe, unless it is nil, precedes Respond for a request from a stream.
 	Observe func(submission *protocol.Submission, index int)
+	// ShedClass, unless it is nil, is the most urgent class for which the backend has no room.
+	ShedClass atomic.Pointer[admission.Class]
 	// IsFull makes the backend overloaded.
 	IsFull       atomic.Bool
 	StallNotices chan topology.NodeID
@@ -129,9 +133,26 @@ func (backend *Backend) Submit(requests []protocol.Request, responses []protocol
 	for index, request := range requests {
 		go func() {
 			responses[index] = backend.Respond(request)
+			if report := responses[index].Report; request.Query != nil && request.Query.Since != nil && report != nil && report.Changes == nil {
+				responses[index].Report = backend.convertToSnapshot(report, *request.Query.Since)
+			}
 			completed <- index
 		}()
 	}
+}
+
+// convertToSnapshot lets Respond give the cluster's totals as Report.Pools. All free units are in the first site.
+func (backend *Backend) convertToSnapshot(report *protocol.Report, since protocol.ChangePosition) *protocol.Report {
+	page := &protocol.ChangePage{Next: protocol.ChangePosition{Epoch: since.Epoch + 1}}
+	for _, site := range backend.Cluster.Sites {
+		page.Sites = append(page.Sites, protocol.SiteCoverage{Name: site.Name, IsComplete: !report.Incomplete})
+	}
+	for index := range report.Pools {
+		figures := protocol.MakePoolFigures(&report.Pools[index], true)
+		figures.FreeBySite = []int64{figures.Free}
+		page.Pools = append(page.Pools, figures)
+	}
+	return &protocol.Report{Changes: page, MapVersion: report.MapVersion}
 }
 
 // SubmitObserved responds to the requests concurrently.
@@ -163,11 +184,16 @@ func (backend *Backend) GetStallNotices() <-chan topology.NodeID { return backen
 // IsReady returns true.
 func (*Backend) IsReady() bool { return true }
 
-// AdmitRequest returns true unless IsFull is set.
-func (backend *Backend) AdmitRequest() bool { return !backend.IsOverloaded() }
+// GetRoom returns 0 if IsFull is set, or if ShedClass is at most class.
+func (backend *Backend) GetRoom(class admission.Class) int {
+	if shedClass := backend.ShedClass.Load(); backend.IsFull.Load() || shedClass != nil && *shedClass <= class {
+		return 0
+	}
+	return math.MaxInt
+}
 
-// IsOverloaded returns IsFull.
-func (backend *Backend) IsOverloaded() bool { return backend.IsFull.Load() }
+// GetStreamRoom is GetRoom.
+func (backend *Backend) GetStreamRoom(class admission.Class) int { return backend.GetRoom(class) }
 
 // GetNodeID returns backend.Node.
 func (backend *Backend) GetNodeID() topology.NodeID { return backend.Node }

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/testing/history"
+	"github.com/escrowd/escrowd/internal/tools/history"
 )
 
 // addItems makes some grant requests carts, with up to three more pools.

@@ -37,7 +37,7 @@ func (simulator *Simulator) trackCommit(id topology.ShardID, index uint64) {
 			tracked.peers = append(tracked.peers, node.process)
 		}
 	}
-	tracked.dropSeparatedPeers()
+	tracked.dropSeparatedPeers((*process).isFaultFree)
 	simulator.contacts = append(simulator.contacts, tracked)
 	localWitnesses := simulator.listLocalWitnesses(id, nil)
 	reportedNodes := simulator.listLocalWitnesses(id, slices.Concat(simulator.listVoterSets(id)...))
@@ -122,7 +122,7 @@ func (simulator *Simulator) trackDrain(drained topology.NodeID) {
 			tracked.peers = append(tracked.peers, peer.process)
 		}
 	}
-	tracked.dropSeparatedPeers()
+	tracked.dropSeparatedPeers((*process).isFaultFree)
 	simulator.contacts = append(simulator.contacts, tracked)
 	cluster := simulator.cluster
 	simulator.Schedule(witnessDelay, func() {
@@ -146,14 +146,23 @@ func (simulator *Simulator) countUnreplacedNodes(siteIndex int, id topology.Shar
 
 // updateContacts runs after each injected fault.
 func (simulator *Simulator) updateContacts() {
+	// Each process is in the contact of every shard, so it is evaluated only once.
+	for _, node := range simulator.nodes { // The order has no effect.
+		if node.process != nil {
+			node.process.wasFaultFree = node.process.isFaultFree()
+		}
+	}
 	for _, tracked := range simulator.contacts {
-		tracked.dropSeparatedPeers()
+		tracked.dropSeparatedPeers(func(process *process) bool { return process.wasFaultFree && !process.isStopped })
 	}
 }
 
-func (tracked *contact) dropSeparatedPeers() {
+func (tracked *contact) dropSeparatedPeers(isFaultFree func(*process) bool) {
+	if !isFaultFree(tracked.leader) {
+		tracked.peers = nil
+	}
 	tracked.peers = slices.DeleteFunc(tracked.peers, func(peer *process) bool {
-		return !tracked.leader.isFaultFree() || !peer.isFaultFree() || !peer.node.isReachableFrom(tracked.leader.node.id)
+		return !isFaultFree(peer) || !peer.node.isReachableFrom(tracked.leader.node.id)
 	})
 }
 

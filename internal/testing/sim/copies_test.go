@@ -206,6 +206,18 @@ func TestCopyCatchesUpAtABoundedRate(t *testing.T) {
 		"expected a catch-up within 10s, below maxBytesPerSecond=%d, at under twice the wait", maxBytesPerSecond)
 }
 
+func TestSmallChunksDoNotDelayARemotelyDurableWrite(t *testing.T) {
+	t.Parallel()
+	config := Config{ShardCounts: []int{3, 3}, HasLongNames: true, SkipsStateChecks: true, DiskLatency: 8 * time.Millisecond}
+	config.Tuning.ChunkBytes, config.Tuning.RecordSegmentBytes = 512, 32<<10
+	scenario := newScenario(t, config, 10_000)
+	heal := scenario.Partition(scenario.ListSiteNodes(0))
+	scenario.runArrivals(time.Millisecond, time.Second, func() *Call { return scenario.Submit(0, makeGrant(scenario.MakeShardID(0), 1), nil) })
+	heal()
+	call := scenario.submitOnce(0, makeRemote(makeGrant(scenario.MakeShardID(0), 1)))
+	scenario.require(call.Response.Code == protocol.CodeOK && call.End-call.Start < progressDelay, "call=%v, expected a grant within timeout=%v", call, progressDelay)
+}
+
 func TestCopyAndBackupFreeDeletedPools(t *testing.T) {
 	t.Parallel()
 	const keptPool = "kept"
@@ -243,10 +255,13 @@ func TestCopyAndBackupFreeDeletedPools(t *testing.T) {
 func (scenario *scenario) updateBackup(fs disk.FS) *disaster.Backup {
 	scenario.t.Helper()
 	backup, err := disaster.CreateBackup(fs, scenario.cluster.ID)
-	if err == nil {
-		_, err = scenario.newCoordinator().UpdateBackup(backup)
-	}
 	scenario.require(err == nil, "backup: %v", err)
+	for _, shard := range scenario.cluster.ListShards() {
+		shardBackup := scenario.newCoordinator().NewShardBackup(backup, shard)
+		_, err = shardBackup.RunPass()
+		err = errors.Join(err, shardBackup.Close())
+		scenario.require(err == nil, "backup of shard %s: %v", formatID(shard), err)
+	}
 	return backup
 }
 
@@ -358,7 +373,7 @@ func TestCopyOfRolledBackSiteIsKept(t *testing.T) {
 	scenario.RunFor(10 * time.Second)
 	copies := scenario.listFirstShardCopies()
 	scenario.require(len(copies) == 2 && copies[holder] == expected, "copies=%+v, expected %+v and a new one", copies, expected)
-	_, err := scenario.newCoordinator().UpdateBackup(backup)
+	_, err := scenario.newCoordinator().NewShardBackup(backup, 0).RunPass()
 	scenario.require(err != nil && strings.Contains(err.Error(), "has commits that the shard lacks"), "the backup has error=%v", err)
 	scenario.expectConsentError("have diverged", disaster.RecoverOptions{Shards: []topology.ShardID{0}, IsForced: true})
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/testing/history"
+	"github.com/escrowd/escrowd/internal/tools/history"
 )
 
 // compactionTimeout allows for the interval between two compactions of a replica.

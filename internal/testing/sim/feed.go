@@ -11,9 +11,11 @@ import (
 // feedConsumer rebuilds every pool from the shards' event feeds alone.
 type feedConsumer struct {
 	positions map[topology.ShardID]uint64
-	// totals has no Free or InFlight, and its Limit is the sum of the adjustments.
+	// totals has no Free or InFlight.
 	totals map[string]*PoolTotals
 	items  map[feedItemKey]*feedItem
+	// sales has the pools whose creation has been read.
+	sales map[string]protocol.SaleStatus
 }
 
 type feedItemKey struct{ grantID, pool string }
@@ -24,7 +26,7 @@ type feedItem struct {
 }
 
 func newFeedConsumer() feedConsumer {
-	return feedConsumer{map[topology.ShardID]uint64{}, map[string]*PoolTotals{}, map[feedItemKey]*feedItem{}}
+	return feedConsumer{map[topology.ShardID]uint64{}, map[string]*PoolTotals{}, map[feedItemKey]*feedItem{}, map[string]protocol.SaleStatus{}}
 }
 
 // applyEvent checks that the event can follow the earlier ones of its grant.
@@ -34,7 +36,13 @@ func (consumer *feedConsumer) applyEvent(event *protocol.Event) error {
 		return nil
 	}
 	totals := getOrAddEntry(consumer.totals, event.Pool)
-	if event.Type == protocol.EventAdjusted {
+	if event.Type.IsLifecycle() {
+		if _, isCreated := consumer.sales[event.Pool]; isCreated == (event.Type == protocol.EventCreated) {
+			return fmt.Errorf("event=%+v cannot follow isCreated=%t", *event, isCreated)
+		}
+		consumer.sales[event.Pool] = event.Sale
+	}
+	if event.GrantID == "" {
 		totals.Limit += event.Quantity
 		return nil
 	}
@@ -51,12 +59,24 @@ func (consumer *feedConsumer) applyEvent(event *protocol.Event) error {
 		isValid, item.remaining = isWhole && (item.isHeld || event.Type == protocol.EventCancelled), 0
 	default:
 	}
-	if !isValid || event.Quantity <= 0 {
+	if !isValid || event.Quantity <= 0 || !previous.hasPreviousState(event) {
 		return fmt.Errorf("event=%+v cannot follow state=%+v", *event, previous)
 	}
 	totals.Allocated += item.remaining - previous.remaining
 	totals.Held += item.getHeldUnits() - previous.getHeldUnits()
 	return nil
+}
+
+// hasPreviousState accepts an unknown state in a release of formats 1 to 5, which has no time.
+func (item *feedItem) hasPreviousState(event *protocol.Event) bool {
+	switch event.PreviousState {
+	case protocol.StateHeld:
+		return item.isHeld
+	case protocol.StateConfirmed:
+		return item.isGranted && !item.isHeld
+	default:
+		return !item.isGranted || event.Type == protocol.EventReleased && event.TimeMillis == 0
+	}
 }
 
 func (item *feedItem) getHeldUnits() int64 {
@@ -133,7 +153,9 @@ func (simulator *Simulator) auditFeeds() {
 	simulator.readFeedsToEnd()
 	for _, pool := range simulator.listLivePools() {
 		actual, expected := *getOrAddEntry(simulator.feed.totals, pool), simulator.GetTotals(pool)
-		actual.Limit += simulator.committed.getShard(simulator.cluster.GetOrigin(pool)).ledger.GetPool(pool).GetCreatedLimit()
+		if status := simulator.committed.getShard(simulator.cluster.GetOrigin(pool)).ledger.GetPool(pool).GetSale().GetStatus(); !status.HasSameCause(simulator.feed.sales[pool]) {
+			simulator.reportViolation("feed: the events of pool=%q end with sale=%+v, expected %+v", pool, simulator.feed.sales[pool], status)
+		}
 		if expected.Free, expected.InFlight = 0, 0; actual != expected {
 			simulator.reportViolation("feed: the events of pool=%q add up to totals=%+v, expected %+v", pool, actual, expected)
 		}

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -88,4 +90,109 @@ func TestRepeatOfAForcedRecoveryContinuesIt(t *testing.T) {
 	scenario.nodes[0].process.reloadCluster()
 	results, err := scenario.Recover(options)
 	scenario.require(err == nil && results[0].Incarnation == 1, "results=%+v and err=%v, expected incarnation=1", results, err)
+}
+
+// newSiteWithLostRaise destroys the home of a minted raise before its claim reaches an off-site copy.
+func newSiteWithLostRaise(t *testing.T, hasRejectedClaim bool) (_ *scenario, raise protocol.Request, lostSite int) {
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
+	lostSite = 1 - scenario.cluster.GetOrigin(showPool).GetSiteIndex()
+	raise = makeAdjustment(scenario.MakeID(lostSite), 5)
+	scenario.RunFor(witnessDelay)
+	scenario.network.observePacket = func(_, _ topology.NodeID, packet *protocol.Packet) {
+		if scenario.network.faults = nil; len(packet.CopyMessages) > 0 {
+			scenario.network.faults = []*LinkFault{{From: scenario.ListSiteNodes(lostSite), To: scenario.cluster.ListNodes(), LossProbability: 1}}
+		}
+	}
+	if hasRejectedClaim {
+		scenario.expectCode(protocol.CodeLimitTooLarge, lostSite, makeAdjustment(raise.ID, protocol.MaxUnits))
+	}
+	scenario.expectCode(protocol.CodeOK, lostSite, raise)
+	scenario.network.observePacket = nil
+	scenario.replaceSite(lostSite)
+	return scenario, raise, lostSite
+}
+
+func TestSettlementRestoresTheClaimOfAMintedRaise(t *testing.T) {
+	t.Parallel()
+	for bits := range 4 {
+		isInFile, hasRejectedClaim := bits&1 != 0, bits&2 != 0
+		t.Run(fmt.Sprintf("isInFile=%t hasRejectedClaim=%t", isInFile, hasRejectedClaim), func(t *testing.T) {
+			scenario, raise, lostSite := newSiteWithLostRaise(t, hasRejectedClaim)
+			var options disaster.SettleOptions
+			if isInFile {
+				options.Calls = []disaster.RecordedCall{makeUnansweredCall(raise), makeUnansweredCall(protocol.Request{Operation: protocol.OperationCancel, ID: raise.ID})}
+			}
+			scenario.require(scenario.settle(options).ImportedCallCount == 1, "expected the import of the claim")
+			scenario.expectCode(protocol.CodeIDConflict, lostSite, protocol.Request{Operation: protocol.OperationCancel, ID: raise.ID})
+			scenario.require(scenario.expectCode(protocol.CodeOK, lostSite, raise).Response.Replayed, "the raise was minted again")
+		})
+	}
+}
+
+func makeUnansweredCall(request protocol.Request) disaster.RecordedCall {
+	return disaster.RecordedCall{ImportedCall: protocol.ImportedCall{Request: request, Response: &protocol.Response{Code: protocol.CodeTimeout}}}
+}
+
+func TestOriginDoesNotMintTheClaimOfARetiredHome(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, otherSite := newCutOffSite(t, 2, false)
+	scenario.replaceSite(lostSite)
+	delayedStep := protocol.Request{Operation: protocol.OperationIncreaseLimit, ID: scenario.MakeID(lostSite), Pool: showPool, Quantity: 5, Query: &protocol.Query{}}
+	code := scenario.expectUnavailable(scenario.ListSiteNodes(otherSite)[0], delayedStep)
+	scenario.require(code == protocol.CodeRecovering, "code=%v, expected recovering", code)
+}
+
+func TestOverdueHoldWithAnUnansweredConfirmGetsItsTTLAgain(t *testing.T) {
+	t.Parallel()
+	const ttl = 10 * time.Second
+	for name, testCase := range map[string]struct {
+		// laterUnits are granted after the hold has expired, and before the loss.
+		laterUnits int64
+		isRefunded bool
+		expected   protocol.Code
+	}{
+		"due after the loss":    {0, false, protocol.CodeOK},
+		"other units were sold": {24, false, protocol.CodeOK},
+		"resold":                {30, false, protocol.CodeExpired},
+		"resold and refunded":   {30, true, protocol.CodeExpired},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario, lostSite, _ := newCutOffSite(t, 3, false)
+			home := scenario.cluster.GetBroker(showPool, lostSite)
+			paid, abandoned := makeHold(scenario.MakeShardID(home), 4, ttl), makeHold(scenario.MakeShardID(home), 2, ttl)
+			scenario.expectCode(protocol.CodeOK, lostSite, paid)
+			scenario.expectCode(protocol.CodeOK, lostSite, abandoned)
+			if testCase.laterUnits > 0 {
+				scenario.RunFor(ttl + 3*time.Second)
+				later := makeGrant(scenario.MakeShardID(home), testCase.laterUnits)
+				scenario.expectCode(protocol.CodeOK, lostSite, later)
+				if testCase.isRefunded {
+					scenario.expectCode(protocol.CodeOK, lostSite, makeRelease(later.ID, "refund", testCase.laterUnits))
+				}
+			}
+			scenario.replaceSite(lostSite)
+			confirm := protocol.Request{Operation: protocol.OperationConfirm, ID: paid.ID}
+			scenario.expectUnavailable(scenario.ListSiteNodes(lostSite)[0], confirm)
+			scenario.RunFor(ttl)
+			scenario.settleFromHistory()
+			scenario.expectCode(testCase.expected, lostSite, confirm)
+			scenario.expectCode(protocol.CodeExpired, lostSite, protocol.Request{Operation: protocol.OperationConfirm, ID: abandoned.ID})
+			scenario.finish()
+		})
+	}
+}
+
+func TestUnansweredReleasePrecedesOneThatReportedNoUnits(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 2, false)
+	order := makeGrant(scenario.MakeID(lostSite), 3)
+	unanswered := makeRelease(order.ID, "first", 0)
+	for _, request := range []protocol.Request{order, unanswered, makeRelease(order.ID, "second", 0)} {
+		scenario.expectCode(protocol.CodeOK, lostSite, request)
+	}
+	scenario.replaceSite(lostSite)
+	calls := slices.DeleteFunc(scenario.ListRecordedCalls(), func(call disaster.RecordedCall) bool { return call.Request == unanswered })
+	scenario.settle(disaster.SettleOptions{Calls: append(calls, makeUnansweredCall(unanswered))})
+	replay := scenario.expectCode(protocol.CodeOK, lostSite, unanswered)
+	scenario.require(replay.Response.Released == 3, "released=%d, expected 3", replay.Response.Released)
 }

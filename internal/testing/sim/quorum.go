@@ -24,9 +24,19 @@ func (node *node) isProven(id topology.ShardID) bool {
 	return !node.isCorrupted && record != nil && record.hasRecovered && record.bootCount == node.bootCount
 }
 
-func (node *node) hasLog(id topology.ShardID) bool {
+func (node *node) hasEntries(id topology.ShardID) bool {
 	status, _ := node.findReplica(id)
 	return status.LastIndex > 0
+}
+
+// hasLog also holds for an intact voter that has yet to receive the entries of another.
+func (node *node) hasLog(id topology.ShardID) bool {
+	status, _ := node.findReplica(id)
+	return status.LastIndex > 0 || node.isIntact(id) && slices.Contains(status.Voters, node.id) && node.simulator.hasRunningLog(id)
+}
+
+func (simulator *Simulator) hasRunningLog(id topology.ShardID) bool {
+	return simulator.countNodes(simulator.ListSiteNodes(id.GetSiteIndex()), func(node *node) bool { return node.hasEntries(id) }) > 0
 }
 
 // listVoterSets returns each set of voters of which a shard may need a majority. The running replicas may not
@@ -63,12 +73,16 @@ func (simulator *Simulator) hasMajority(id topology.ShardID, isCounted func(*nod
 // hasQuorum reports whether a shard must serve without an operator.
 func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 	voters := slices.Concat(simulator.listVoterSets(id)...)
+	areAllAvailable := simulator.countNodes(voters, (*node).isAvailable) == len(voters)
+	if !areAllAvailable && simulator.countNodes(voters, func(node *node) bool { return node.isAvailable() && node.hasEntries(id) }) == 0 {
+		return false // The creation of a shard needs every voter.
+	}
 	hasRecovered := func(node *node) bool {
 		return node.isAvailable() && node.isProven(id) && node.replicas[id].recoveredStartCount == node.startCount
 	}
 	areProofsConfirmed := simulator.countNodes(voters, hasRecovered) > 0 || simulator.cluster.ReplicaCount == 1 || simulator.canConfirmDisks(id)
 	return simulator.hasMajority(id, (*node).isProven) && areProofsConfirmed ||
-		simulator.countNodes(voters, (*node).isAvailable) == len(voters) && simulator.hasMajority(id, (*node).hasLog) && simulator.canConfirmDisks(id)
+		areAllAvailable && simulator.hasMajority(id, (*node).hasLog) && simulator.canConfirmDisks(id)
 }
 
 // canConfirmDisks reports whether voters without proof can reach enough nodes that have been in contact with their

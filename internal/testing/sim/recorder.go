@@ -9,7 +9,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/testing/history"
+	"github.com/escrowd/escrowd/internal/tools/history"
 )
 
 const (
@@ -25,7 +25,7 @@ var operationNames = map[protocol.Operation]string{
 	protocol.OperationCreatePool: "create", protocol.OperationDeletePool: "delete", protocol.OperationOpenPool: "open", protocol.OperationClosePool: "close",
 	protocol.OperationPlacePool: "place",
 	protocol.OperationExtend:    "extend", protocol.OperationReadPools: "read_pools", protocol.OperationListGrants: "list_grants",
-	protocol.OperationReadEvents: "read_events", protocol.OperationVerifyRaise: "verify_raise",
+	protocol.OperationReadEvents: "read_events", protocol.OperationVerifyRaise: "verify_raise", protocol.OperationReadChanges: "read_changes",
 	protocol.OperationRecoverShard: "recover_shard", protocol.OperationRecoverNode: "recover_node",
 }
 

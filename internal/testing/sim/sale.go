@@ -75,3 +75,10 @@ func (simulator *Simulator) reopenPools() {
 		}
 	}
 }
+
+// addLabels gives a third of the grant requests a reference.
+func (workload *workload) addLabels(request *protocol.Request) {
+	if request.Operation == protocol.OperationGrant && len(workload.claims)%3 == 0 {
+		request.Reference = fmt.Sprint("order-", len(workload.claims))
+	}
+}

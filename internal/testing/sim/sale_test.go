@@ -145,6 +145,8 @@ func TestEarlyAttemptsPrepareRoutingAndMoveNoRights(t *testing.T) {
 	scenario.createScheduledPool(9000, time.Minute)
 	broker := scenario.cluster.GetBroker(scheduledPool, 0)
 	scenario.RunFor(time.Second)
+	follower := &changeFollower{shard: broker}
+	scenario.requireSettledFigures(follower, []string{scheduledPool})
 	previousUnits := scenario.GetFreeUnits(broker, scheduledPool)
 	calls := scenario.runArrivals(time.Second/2000, time.Second, func() *Call {
 		return scenario.Submit(scenario.GetLeader(broker), protocol.Request{Operation: protocol.OperationGrant, ID: scenario.MakeShardID(broker), Pool: scheduledPool, Quantity: 3}, nil)
@@ -152,8 +154,7 @@ func TestEarlyAttemptsPrepareRoutingAndMoveNoRights(t *testing.T) {
 	isSpread, freeUnits := calls[len(calls)-1].Response.Routing.IsSpread, scenario.GetFreeUnits(broker, scheduledPool)
 	scenario.require(len(selectCalls(calls, protocol.CodePoolClosed)) == len(calls) && isSpread && freeUnits == previousUnits,
 		"isSpread=%t and freeUnits=%d, expected a spread pool, and previousUnits=%d", isSpread, freeUnits, previousUnits)
-	read := protocol.Request{Operation: protocol.OperationReadPools, Query: &protocol.Query{Shard: broker, SelectsBusiest: true}}
-	busiest := scenario.Execute(0, read).Response.Report.Pools
-	scenario.require(len(busiest) == 1 && busiest[0].Pool == scheduledPool && busiest[0].AttemptRate > 500, "busiest=%+v", busiest)
+	scenario.readChanges(follower)
+	scenario.require(follower.pools[scheduledPool].AttemptRate > 500, "figures=%+v, expected an AttemptRate above 500", follower.pools[scheduledPool])
 	scenario.finish()
 }

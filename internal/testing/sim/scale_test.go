@@ -5,9 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
-	workloadfile "github.com/escrowd/escrowd/internal/testing/workload"
+	workloadfile "github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 // The workload has a twentieth of the pools of tiers-200 at the same rate per pool, so that many small ones sell out.
@@ -32,17 +31,6 @@ func TestMessagesPerResponseDoNotGrowWithTheCluster(t *testing.T) {
 func TestSaturatedBrokersCauseFewRepeats(t *testing.T) {
 	longtest.SkipByDefault(t)
 	t.Parallel()
-	checkMessagesOfSaturatedBrokers(t, 0.13)
-}
-
-// See journal/saturated-hosts.md for the causes that were excluded.
-func TestKnownBugLongBrokerQueuesCauseFewRepeats(t *testing.T) {
-	longtest.SkipByDefault(t)
-	t.Parallel()
-	knownbug.ExpectFailure(t, "times the messages", func(t *testing.T) { checkMessagesOfSaturatedBrokers(t, 0.07) })
-}
-
-func checkMessagesOfSaturatedBrokers(t *testing.T, coreCount float64) {
 	const maxRatio, minSaturatedWait = 2.2, 500 * time.Millisecond
 	loaded := loadWorkload(t, "tiers-200")
 	loaded.Pools, loaded.Streams = loaded.Pools[1:2], loaded.Streams[1:2]
@@ -50,11 +38,22 @@ func checkMessagesOfSaturatedBrokers(t *testing.T, coreCount float64) {
 	dividePools(loaded, 4)
 	options := replayOptions{shardsPerSite: 20, brokerCount: 2, hostCount: 4, duration: 6 * time.Second, hasHashedIDs: true}
 	healthy := replayWorkload(t, loaded, options)
-	options.coreCount = coreCount
+	options.coreCount = 0.07
 	saturated := replayWorkload(t, loaded, options)
 	t.Logf("healthy: %v\nsaturated: %v", healthy, saturated)
 	if saturated.messages > maxRatio*healthy.messages || getWaitQuantile(saturated.calls["stream0"], 0.9) < minSaturatedWait {
 		t.Errorf("expected at most maxRatio=%v times the messages, at a p90 of at least %v", maxRatio, minSaturatedWait)
+	}
+}
+
+// A cart's add-on has its rights at another broker than its section. One transfer must bring the item and the refill.
+func TestCartsInSmallPoolsCostUnderOneMessage(t *testing.T) {
+	t.Parallel()
+	loaded := loadWorkload(t, "sections-40")
+	dividePools(loaded, 20)
+	result := replayWorkload(t, loaded, replayOptions{duration: 5 * time.Second})
+	if t.Log(result); result.messages > 1 {
+		t.Error("expected at most one message per response")
 	}
 }
 
@@ -82,5 +81,9 @@ func dividePools(loaded *workloadfile.Workload, divisor int) {
 		stream.Rate /= float64(divisor)
 		stream.Pools.First /= divisor
 		*stream.Pools.Count /= divisor
+		for itemIndex := range stream.ExtraItems {
+			stream.ExtraItems[itemIndex].First /= divisor
+			*stream.ExtraItems[itemIndex].Count /= divisor
+		}
 	}
 }

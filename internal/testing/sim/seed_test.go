@@ -91,6 +91,7 @@ func runOnAllCores(caseCount uint64, runCase func(index uint64) (counts Statisti
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	if *variantName != "" && getVariant(*firstSeed).Name != *variantName {
 		t.Fatalf("variant=%q is not listed in variant.go", *variantName)
 	}

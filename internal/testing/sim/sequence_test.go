@@ -146,6 +146,7 @@ func (layout sequenceLayout) minimizeSequence(sequence actionSequence, violation
 
 // TestFaultSequences checks the fault model on every sequence of -depth faults and operator actions.
 func TestFaultSequences(t *testing.T) {
+	t.Parallel()
 	for layoutName := range strings.FieldsSeq(*sequenceLayouts) {
 		t.Run(layoutName, func(t *testing.T) {
 			layout, trace := parseLayout(t, layoutName), openTrace(t)

@@ -83,7 +83,7 @@ func (scenario *scenario) verifyStoredEvents(pool storedPool) {
 	scenario.feed = newFeedConsumer()
 	scenario.readFeedsToEnd()
 	totals := getOrAddEntry(scenario.feed.totals, pool.name)
-	scenario.require(totals.Allocated == storedPoolLimit && totals.Held == 0 && totals.Limit < 0, "pool=%q has totals=%+v in the feed", pool.name, *totals)
+	scenario.require(totals.Allocated == storedPoolLimit && totals.Held == 0 && totals.Limit == storedPoolLimit, "pool=%q has totals=%+v in the feed", pool.name, *totals)
 }
 
 func (scenario *scenario) deleteStoredPool(pool storedPool) {

@@ -136,6 +136,7 @@ func (workload *workload) sendClaim(operation protocol.Operation, pool string, q
 		request.TTLMillis = drawLogUniform[int64](random, 10, maxTTLMillis)
 	}
 	workload.addItems(&request)
+	workload.addLabels(&request)
 	workload.claims = append(workload.claims, request)
 	workload.sendRequest(siteIndex, request, workload.recordOutcome)
 	return request

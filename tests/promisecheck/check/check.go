@@ -27,6 +27,7 @@ const (
 	Progress          Promise = "progress"
 	Expiry            Promise = "holds expire on time"
 	Reports           Promise = "audits and exports agree"
+	FreshStatus       Promise = "a complete status is at most 1 s old"
 	KnownResponses    Promise = "responses are documented"
 	AtomicCarts       Promise = "a cart is all or nothing"
 	Extensions        Promise = "an extension keeps its hold"
@@ -104,6 +105,7 @@ func VerifyRecord(input record.Record, options Options) Report {
 	}
 	checker.checkMissingPools()
 	checker.checkLists()
+	checker.checkStaleness()
 	checker.checkFeeds()
 	checker.countCoverage()
 	checker.checkProgress()

@@ -34,6 +34,7 @@ var checkoutEvents = []string{
 	formatEvent("held", "p", 2, "cart", ""), formatEvent("held", "q", 2, "cart", ""),
 	formatEvent("extended", "p", 2, "cart", "e"), formatEvent("extended", "q", 2, "cart", "e"),
 	formatEvent("confirmed", "p", 2, "cart", ""), formatEvent("confirmed", "q", 2, "cart", ""),
+	formatEvent("created", "p", 10, "", ""), formatEvent("created", "q", 3, "", ""),
 }
 
 // makeCheckoutFixture has a cart that is held at 4 s, extended from 14 s to 18 s, and confirmed at 17 s.
@@ -132,7 +133,7 @@ func makeDeletionFixture() fixture {
 	replaceInBody("list end", `{"name":"q"}`, "")(calls)
 	calls.addCall("delete", 40, makePoolRequest(record.DeletePool, "q"), 204, "").IsForced = true
 	calls.addCall("audit q", 51, makePoolRequest(record.Audit, "q"), 404, missingPoolBody)
-	calls.addFeed("feed", 45, checkoutEvents[0], checkoutEvents[2], checkoutEvents[4], formatEvent("purged", "q", 0, "", ""))
+	calls.addFeed("feed", 45, checkoutEvents[0], checkoutEvents[2], checkoutEvents[4], checkoutEvents[6], formatEvent("purged", "q", 0, "", ""))
 	return calls
 }
 
@@ -144,7 +145,7 @@ func TestEachPlantedDeletionDefectIsReported(t *testing.T) {
 		{TrueSoldOut, "unallocated>=1", insertCall(40.25, grant, 409, soldOutBody)},
 		{Deletion, "a new cart", insertCall(41, makeCart("late", 0), 201, formatCart("", 0, ""))},
 		{Feed, "purged before its deletion", moveCall("feed", 20)},
-		{Feed, "neither a purged event", combineMutations(setFeed("feed", checkoutEvents[0], checkoutEvents[2], checkoutEvents[4]),
+		{Feed, "neither a purged event", combineMutations(setFeed("feed", checkoutEvents[0], checkoutEvents[2], checkoutEvents[4], checkoutEvents[6]),
 			insertCall(20, record.Request{Operation: record.Grant, GrantID: "@fra:a", Pool: "q", Quantity: 1}, 201, `{"outcome":"granted"}`))},
 		{Feed, "belongs to no request", replaceInBody("feed", `"q"`, `"p"`)},
 		{OneOutcome, "another response", func(calls fixture) {

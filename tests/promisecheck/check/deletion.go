@@ -87,7 +87,7 @@ func (checker *checker) checkMissingPools() {
 			if !slices.ContainsFunc(pools, func(pool *poolHistory) bool { return pool.deletionStart <= call.End && call.isRefusedBy(pool.name) }) {
 				checker.addViolation(Durability, "a created pool is missing: %v", call)
 			}
-		case len(pools) == 0 || !call.showsLivePool():
+		case len(pools) == 0 || !call.showsLivePool() || call.isPolledStatus():
 		case !slices.ContainsFunc(pools, func(pool *poolHistory) bool { return pool.deletionEnd >= call.Start }):
 			checker.addViolation(Deletion, "pool=%s responds after its deletion: %v", pools[0].name, call)
 		case call.Operation == record.Grant && call.IsSuccess():

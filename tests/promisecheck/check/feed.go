@@ -7,8 +7,8 @@ import (
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
 
-// feedSubject names a grant or an adjustment. Only the events of one subject have a fixed order.
-type feedSubject struct{ grantID, adjustmentID string }
+// feedSubject names a grant, an adjustment or the lifecycle of a pool. Only the events of one subject have a fixed order.
+type feedSubject struct{ grantID, adjustmentID, pool string }
 
 type eventsBySubject map[feedSubject][]record.FeedEvent
 
@@ -124,8 +124,10 @@ func (checker *checker) collectConsumers() map[string]*consumer {
 
 func (events eventsBySubject) addEvent(event record.FeedEvent) {
 	subject := feedSubject{grantID: event.GrantID}
-	if event.GrantID == "" {
+	if event.Type == "adjusted" {
 		subject.adjustmentID = event.ID
+	} else if event.GrantID == "" {
+		subject.pool = event.Pool
 	}
 	events[subject] = append(events[subject], event)
 }

@@ -32,6 +32,7 @@ func (checker *checker) compareFeedWithCalls(events eventsBySubject) {
 		if audit == nil {
 			return
 		}
+		checker.checkLifecycleEvents(pool, takeEvents(feedSubject{pool: pool.name}, pool.name))
 		limit, allocated, held := pool.initialLimit, int64(0), int64(0)
 		for _, attempts := range pool.writes {
 			if attempts[0].Operation == record.Adjust {
@@ -58,6 +59,35 @@ func (checker *checker) compareFeedWithCalls(events eventsBySubject) {
 				checker.addViolation(Feed, "event=%+v belongs to no request", event)
 			}
 		}
+	}
+}
+
+// checkLifecycleEvents expects the creation of a live pool, and then only the events of calls that were sent.
+func (checker *checker) checkLifecycleEvents(pool *poolHistory, events []record.FeedEvent) {
+	if len(events) == 0 || events[0].Type != "created" || events[0].Quantity != pool.initialLimit {
+		checker.addViolation(Feed, "pool=%s lacks the event of its creation with limit=%d: %+v", pool.name, pool.initialLimit, events)
+		return
+	}
+	eventTypes := map[record.Operation]string{record.OpenPool: "opened", record.ClosePool: "closed"}
+	for _, event := range events[1:] {
+		isExplained := false
+		for _, attempts := range pool.writes {
+			isExplained = isExplained || eventTypes[attempts[0].Operation] == event.Type && (event.ID == "" || event.ID == attempts[0].ID)
+		}
+		if !isExplained {
+			checker.addViolation(Feed, "event=%+v belongs to no request", event)
+		}
+	}
+}
+
+func (state itemState) getName() string {
+	switch {
+	case state.isHeld:
+		return "held"
+	case state.isGranted:
+		return "confirmed"
+	default:
+		return "none"
 	}
 }
 
@@ -106,6 +136,10 @@ func (checker *checker) applyEvent(grant *grantHistory, state *itemState, event 
 		})
 	}
 	before := *state
+	mayLackState := event.Type == "released" && event.Time.Unix() == 0
+	if event.Reference != grant.request.Reference || event.PreviousState != before.getName() && (!mayLackState || event.PreviousState != "") {
+		return false
+	}
 	affectsAll := event.Quantity > 0 && event.Quantity == before.remaining
 	switch event.Type {
 	case "granted", "held":

@@ -10,8 +10,9 @@ import (
 )
 
 func formatEvent(eventType, pool string, quantity int, grantID, id string) string {
-	return fmt.Sprintf(`{"event_id":%q,"type":%q,"time":"1970-01-01T00:00:30Z","pool":%q,"quantity":%d,"grant_id":%q,"id":%q}`,
-		strings.Join([]string{eventType, pool, grantID}, "/"), eventType, pool, quantity, grantID, id)
+	previousState := map[string]string{"granted": "none", "held": "none", "released": "confirmed", "extended": "held", "confirmed": "held", "expired": "held"}[eventType]
+	return fmt.Sprintf(`{"event_id":%q,"type":%q,"time":"1970-01-01T00:00:30Z","pool":%q,"quantity":%d,"grant_id":%q,"id":%q,"previous_state":%q}`,
+		strings.Join([]string{eventType, pool, grantID}, "/"), eventType, pool, quantity, grantID, id, previousState)
 }
 
 // basicEvents is the feed of makeCorrectFixture.
@@ -21,6 +22,7 @@ var basicEvents = []string{
 	formatEvent("released", "p", 2, "sale", "r"),
 	formatEvent("expired", "p", 3, "hold", ""),
 	formatEvent("adjusted", "p", -1, "", "d"),
+	formatEvent("created", "p", 10, "", ""),
 }
 
 // addFeed adds a consumer that reads the events as one page, and then the end of the feed.
@@ -63,6 +65,8 @@ func TestEachPlantedFeedDefectIsReported(t *testing.T) {
 		{Feed, "out of order", setFeed("feed", append(omitEvent(basicEvents, 0), basicEvents[0])...)},
 		{Feed, "no call explains", replaceInBody("feed", `"type":"expired"`, `"type":"cancelled"`)},
 		{Feed, "no call explains", replaceInBody("feed", `"expired","time":"1970-01-01T00:00:30Z"`, `"expired","time":"1970-01-01T00:00:13Z"`)},
+		{Feed, "no call explains", replaceInBody("feed", `"previous_state":"confirmed"`, `"previous_state":"held"`)},
+		{Feed, "no call explains", replaceInBody("feed", `"type":"expired"`, `"reference":"other","type":"expired"`)},
 		{Feed, "the releases returned", replaceInBody("feed", `"quantity":2`, `"quantity":1`)},
 		{Feed, "do not give the last state", setFeed("feed", omitEvent(basicEvents, 3)...)},
 		{Feed, "give limit=9 allocated=7 held=3", setFeed("feed", omitEvent(basicEvents, 3)...)},

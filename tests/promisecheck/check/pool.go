@@ -18,6 +18,7 @@ type poolHistory struct {
 	// reads holds the successful audits, exports and status reads.
 	reads            callList
 	limit, allocated bounds
+	grantVolume      changeVolume
 	deletions        callList
 	// The pool is deleted between these instants, which are never unless a call shows otherwise.
 	deletionStart, deletionEnd record.Time

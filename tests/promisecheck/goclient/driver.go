@@ -65,7 +65,7 @@ var senders = map[record.Operation]func(context.Context, *client.Client, record.
 		for _, item := range traffic.ShuffleItems(request) {
 			items = append(items, client.Item(item))
 		}
-		grant, err := escrow.Grant(ctx, client.GrantRequest{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, Items: items, TTL: request.GetTTL()})
+		grant, err := escrow.Grant(ctx, client.GrantRequest{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, Items: items, TTL: request.GetTTL(), Reference: request.Reference})
 		grant.State, grant.Remaining = "", 0 // The HTTP response has neither.
 		for index := range grant.Items {
 			grant.Items[index].Remaining = 0

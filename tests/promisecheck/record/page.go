@@ -15,13 +15,16 @@ type Page struct {
 
 // FeedEvent is one entry of a site's event feed.
 type FeedEvent struct {
-	EventID  string    `json:"event_id"`
-	Type     string    `json:"type"`
-	Time     time.Time `json:"time"`
-	Pool     string    `json:"pool"`
-	Quantity int64     `json:"quantity"`
-	GrantID  string    `json:"grant_id"`
-	ID       string    `json:"id"`
+	EventID       string    `json:"event_id"`
+	Type          string    `json:"type"`
+	Time          time.Time `json:"time"`
+	Pool          string    `json:"pool"`
+	Quantity      int64     `json:"quantity"`
+	GrantID       string    `json:"grant_id"`
+	ID            string    `json:"id"`
+	ChangeID      string    `json:"change_id"`
+	Reference     string    `json:"reference"`
+	PreviousState string    `json:"previous_state"`
 }
 
 // ParsePage decodes a response body.

@@ -47,11 +47,12 @@ type Request struct {
 	// Pool is also the prefix of ListPools.
 	Pool string `json:"pool,omitempty"`
 	// Quantity is also the limit of CreatePool, the delta of Adjust and the size of a page. A release with 0 releases everything.
-	Quantity  int64 `json:"quantity,omitempty"`
-	TTLMillis int64 `json:"ttl_ms,omitempty"`
-	Items     Items `json:"items,omitzero"`
-	OpensAt   Time  `json:"opens_at,omitempty"`
-	IsForced  bool  `json:"force,omitempty"`
+	Quantity  int64  `json:"quantity,omitempty"`
+	TTLMillis int64  `json:"ttl_ms,omitempty"`
+	Items     Items  `json:"items,omitzero"`
+	OpensAt   Time   `json:"opens_at,omitempty"`
+	IsForced  bool   `json:"force,omitempty"`
+	Reference string `json:"reference,omitempty"`
 	// StateFilter restricts an Export.
 	StateFilter string `json:"state,omitempty"`
 	Site        string `json:"site,omitempty"`
@@ -106,6 +107,22 @@ type Body struct {
 	Items     Items     `json:"items,omitzero"`
 	Name      string    `json:"name,omitzero"`
 	Open      bool      `json:"open,omitzero"`
+
+	UnverifiedExcess int64     `json:"unverified_excess,omitzero"`
+	AvailableAtSites MemberSum `json:"available_by_site,omitzero"`
+}
+
+// MemberSum is the sum of a JSON object's members. Unlike a map, it keeps Body comparable.
+type MemberSum int64
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (sum *MemberSum) UnmarshalJSON(text []byte) error {
+	var members map[string]int64
+	err := json.Unmarshal(text, &members)
+	for _, value := range members {
+		*sum += MemberSum(value)
+	}
+	return err
 }
 
 // ParseBody decodes a response body, or one line of an export. Equal members give results that are ==.

@@ -24,6 +24,7 @@ func (order *order) runCheckout(pools []*loadPool) {
 	if order.random.IntN(2) == 0 {
 		order.fillCart(pools)
 	}
+	order.grant.Reference = `<"é"> ` + strconv.Itoa(order.random.Int())
 	order.runScript(slices.Concat(orderScripts, slices.Repeat(checkoutScripts, 3)))
 }
 

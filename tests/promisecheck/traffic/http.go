@@ -67,6 +67,7 @@ type requestBody struct {
 	Delta     int64            `json:"delta,omitempty"`
 	Items     []record.Item    `json:"items,omitempty"`
 	IfState   string           `json:"if_state,omitempty"`
+	Reference string           `json:"reference,omitempty"`
 	OpensAt   time.Time        `json:"opens_at,omitzero"`
 	Requests  []requestBody    `json:"requests,omitempty"`
 }
@@ -92,7 +93,7 @@ func encodeRequest(request record.Request) (method, path string, body *requestBo
 		return http.MethodPost, poolPath + "/adjustments", &requestBody{ID: request.ID, Delta: request.Quantity}
 	case record.Grant:
 		return http.MethodPost, "/v1/grants",
-			&requestBody{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis, Items: ShuffleItems(request)}
+			&requestBody{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis, Items: ShuffleItems(request), Reference: request.Reference}
 	case record.Extend:
 		return http.MethodPost, grantPath + "/extensions", &requestBody{ID: request.ID, TTLMillis: request.TTLMillis}
 	case record.CancelIfHeld:

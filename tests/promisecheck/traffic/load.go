@@ -24,7 +24,7 @@ type Workload struct {
 	Seed            uint64
 	// Timeout limits the wait for a pool's creation, and for the open orders at the end.
 	Timeout time.Duration
-	// IsBasic omits checkouts, sales and feeds, which earlier releases lack.
+	// IsBasic omits availability reads, and the checkouts, sales and feeds that earlier releases lack.
 	IsBasic bool
 }
 
@@ -86,6 +86,10 @@ func (client *Client) StartLoad(ctx context.Context, workload Workload) (*Load, 
 	}
 	for site := range client.siteEndpoints {
 		load.goroutines.Go(func() { client.followFeed(load.arrivals, site, rand.New(rand.NewPCG(0, workload.Seed))) })
+	}
+	if err := load.startAvailabilityReads(ctx, pools); err != nil {
+		load.Stop()
+		return nil, err
 	}
 	return load, nil
 }

@@ -45,8 +45,7 @@ export interface Pools {
   match_count: number;
   page: number;
   page_count: number;
-  scan_age_s: number;
-  scan_complete: boolean;
+  complete: boolean;
 }
 
 export interface Pool {

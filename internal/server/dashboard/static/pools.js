@@ -4,7 +4,6 @@ import { createElement, formatCount, formatInteger, getElement, getSiteClass, re
 
 /** @import {Overview, Pool, Pools} from "./documents.js" */
 
-const maxUnmentionedAgeSeconds = 10;
 const openingFormat = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short", year: "numeric", hour: "2-digit", minute: "2-digit", timeZoneName: "short" });
 
 /**
@@ -13,9 +12,8 @@ const openingFormat = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: 
  */
 export function renderPools(listing, overview) {
   const scope = [`${formatCount(listing.match_count, "pool")}, the most requested first`];
-  if (listing.scan_age_s > maxUnmentionedAgeSeconds) scope.push(`Idle pools were listed ${formatInteger(listing.scan_age_s)} s ago`);
   if (listing.pools.some((pool) => !pool.complete)) scope.push(`${overview.node} cannot read every shard: ~ marks old or partial figures`);
-  else if (!listing.scan_complete) scope.push("Idle pools may be missing");
+  else if (!listing.complete) scope.push("Idle pools may be missing");
   renderChildren("pools-scope", scope.join(". "));
   renderChildren("page", `${formatInteger(listing.page + 1)} of ${formatInteger(listing.page_count)}`);
   getElement("previous-page").toggleAttribute("disabled", listing.page === 0);

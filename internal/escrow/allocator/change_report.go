@@ -1,0 +1,95 @@
+package allocator
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
+
+const (
+	// decayInterval is how often a pool counts as changed while it has a figure that changes with time alone.
+	decayInterval = 500 * time.Millisecond
+	// minAttemptRate ends the exponential decay of a pool's rate.
+	minAttemptRate = 0.1
+)
+
+// recordActivity reports attempts that change no counter, such as those on a sold-out pool.
+func (reporter *reporter) recordActivity(pool *pool) {
+	if !pool.isRateTracked && pool.rights.Account != nil && pool.rights.HasRecentAttempt(reporter.now.Monotonic) {
+		pool.isRateTracked = true
+		reporter.ledger.RecordChange(pool.name)
+	}
+}
+
+// executeReadChanges is a shard's part of spec/availability.md.
+func (reporter *reporter) executeReadChanges(current *call) {
+	if reporter.epoch == 0 {
+		reporter.epoch = reporter.Random.Uint64() | 1 // A term's number could recur after a restore.
+	}
+	page := &protocol.ChangePage{
+		Sites:          []protocol.SiteCoverage{{IsComplete: true}},
+		HasRecentTerm:  reporter.isRecent(reporter.termStartedAt),
+		HasFrozenShard: reporter.ledger.IsFrozen(),
+	}
+	if since := current.request.Query.Since; since != nil && since.Epoch == reporter.epoch {
+		page.Next = *since
+		page.HasMore = !reporter.addScannedPools(page) || !reporter.addChangedPools(page)
+	} else {
+		// The scan sees only committed pools, so it starts after this response, which waits for all earlier changes.
+		page.Next, page.HasMore = protocol.ChangePosition{Epoch: reporter.epoch, Version: reporter.ledger.TrackChanges().GetVersion(), IsScanning: true}, true
+	}
+	reporter.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Changes: page}})
+}
+
+func (reporter *reporter) addScannedPools(page *protocol.ChangePage) (isFinished bool) {
+	if !page.Next.IsScanning {
+		return true
+	}
+	for account := range reporter.ledger.RangePools(page.Next.NextName) {
+		if len(page.Pools) == poolsPerPage {
+			page.Next.NextName = account.Name
+			return false
+		}
+		reporter.addPool(page, account)
+	}
+	page.Next.IsScanning, page.Next.NextName = false, ""
+	return true
+}
+
+func (reporter *reporter) addChangedPools(page *protocol.ChangePage) (isFinished bool) {
+	if now := reporter.now.Monotonic; now >= reporter.nextDecayAt {
+		for _, name := range reporter.decayingPools {
+			reporter.ledger.RecordChange(name)
+		}
+		reporter.decayingPools, reporter.nextDecayAt = nil, now+decayInterval
+	}
+	for item := range reporter.ledger.TrackChanges().RangeChanges(page.Next.Version) {
+		if len(page.Pools) == poolsPerPage {
+			return false
+		}
+		reporter.addPool(page, reporter.ledger.GetPool(item.Value))
+		page.Next.Version = item.GetVersion()
+	}
+	return true
+}
+
+func (reporter *reporter) addPool(page *protocol.ChangePage, account *ledger.Pool) {
+	counters := reporter.describePool(account, false)
+	// HasRecentTerm covers earlier terms. Otherwise every pool would change again after a failover.
+	counters.HasRecentCredit = account.CreditedAt != 0 && reporter.isRecent(account.CreditedAt)
+	if counters.AttemptRate < minAttemptRate {
+		counters.AttemptRate = 0
+	}
+	if pool := reporter.pools.byName[account.Name]; pool != nil {
+		pool.isRateTracked = counters.AttemptRate > 0
+	}
+	if counters.AttemptRate > 0 || counters.HasRecentCredit || counters.HadDetachedHandoff && !counters.HasDetachedHandoff {
+		reporter.decayingPools = append(reporter.decayingPools, account.Name)
+	}
+	page.Pools = append(page.Pools, protocol.MakePoolFigures(&counters, reporter.Cluster.GetOrigin(account.Name) == reporter.shard))
+}
+
+func (reporter *reporter) isRecent(instant time.Duration) bool {
+	return reporter.now.Monotonic-instant < protocol.RecentCreditInterval
+}

@@ -1,0 +1,64 @@
+package disaster
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// listMintedRaises asks the origins for the raises whose claims a frozen home may have lost. The file need not have them.
+// A claim outlives its pool, so those of deleted pools, which planCalls omits, are returned as imports.
+func (s *settlement) listMintedRaises() (raises []RecordedCall, deletedPoolClaims []*plannedImport, err error) {
+	origins := map[topology.ShardID]bool{}
+	for name, pool := range s.pools {
+		if origin := s.Cluster.GetOrigin(name); pool.LimitVersion > 0 || pool.IsDeleted || s.isFrozen(origin) {
+			origins[origin] = true
+		}
+	}
+	err = s.runTasks(makeTasks(slices.Sorted(maps.Keys(origins)), protocol.RecoveryStepListRaises, func(current *task, report *protocol.RecoveryReport) error {
+		for _, raise := range report.Raises {
+			switch home, isFrozen := s.findFrozenHome(raise.Request.ID); {
+			case !isFrozen:
+			case s.getPool(raise.Request.Pool).IsDeleted:
+				deletedPoolClaims = append(deletedPoolClaims, newImport(home, RecordedCall{ImportedCall: raise}))
+			default:
+				raises = append(raises, RecordedCall{ImportedCall: raise})
+			}
+		}
+		current.requestNextPage(protocol.RecoveryStepListRaises, report)
+		return nil
+	}))
+	return raises, deletedPoolClaims, err
+}
+
+// matchClaims gives both parts of each raise the claim number under which a repeat of the call finds the mint.
+func (s *settlement) matchClaims(imports []*plannedImport) error {
+	var mints, claims []*plannedImport
+	for _, planned := range imports {
+		if planned.claim != nil {
+			mints, claims = append(mints, planned), append(claims, planned.claim)
+		}
+	}
+	for _, parts := range [][2][]*plannedImport{{claims, mints}, {mints, claims}} {
+		if err := s.sendImports(parts[0], true); err != nil {
+			return err
+		}
+		for index, source := range parts[0] {
+			parts[1][index].Calls[0].Request.Query = &protocol.Query{Claim: source.result.Claim}
+		}
+	}
+	return nil
+}
+
+// selectSpentRaises covers deficits with the raises that had no response, and that the lost commits may have minted.
+func (s *settlement) selectSpentRaises(optional []*plannedImport) (selected []*plannedImport) {
+	for _, mint := range optional {
+		if pool := s.getPool(mint.Calls[0].Request.Pool); mint.claim != nil && mint.claim.result.Conflict == "" && mint.result.AddedCount > 0 && pool.getSurplus() < 0 {
+			pool.importedUnits += mint.Calls[0].Request.Quantity
+			selected = append(selected, mint.claim, mint)
+		}
+	}
+	return selected
+}

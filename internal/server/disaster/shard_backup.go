@@ -1,0 +1,90 @@
+package disaster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/offsite"
+)
+
+// minBackupAttempts lets a pass succeed although one silent node takes the whole timeout.
+const minBackupAttempts = 2
+
+// ErrBackupIncomplete means that a later pass may succeed. What has been added is synced.
+var ErrBackupIncomplete = errors.New("the backup is incomplete")
+
+// ShardBackup updates one shard's part of a Backup. Those of distinct shards may run concurrently, so that a lost shard delays
+// no other. A recovery needs no consistent cut.
+type ShardBackup struct {
+	coordinator Coordinator
+	backup      Backup
+	// task keeps its failureCount, which selects the node that last responded.
+	task   task
+	target *offsite.Copy
+	// These describe the current pass.
+	requiredLength, addedBytes int64
+}
+
+// NewShardBackup reads through the nodes of the shard's own site. The caller must call Close.
+func (c *Coordinator) NewShardBackup(backup *Backup, shard topology.ShardID) *ShardBackup {
+	b := &ShardBackup{coordinator: *c, backup: Backup{fs: backup.fs, copies: map[protocol.CopyID]*offsite.Copy{}}}
+	b.task, b.coordinator.nodes = task{shard: shard, handleReport: b.handleReport}, map[topology.NodeID]*protocol.RecoveryReport{}
+	for index, node := range c.Cluster.Sites[shard.GetSiteIndex()].Nodes {
+		if !node.IsRemoved() {
+			b.coordinator.nodes[topology.MakeNodeID(shard.GetSiteIndex(), index)] = nil
+		}
+	}
+	return b
+}
+
+// Close leaves the Backup open.
+func (b *ShardBackup) Close() error { return b.backup.Close() }
+
+// RunPass appends and syncs what the shard had committed when the pass began.
+func (b *ShardBackup) RunPass() (addedBytes int64, err error) {
+	shard := b.task.shard
+	if b.target, err = b.backup.openCopy(protocol.CopyID{Shard: shard, RecoveryNumber: b.coordinator.Cluster.GetRecoveryNumber(shard)}); err != nil {
+		return 0, err
+	}
+	b.requiredLength, b.addedBytes = 0, 0
+	var readErr error
+	for initialCount := b.task.failureCount; ; {
+		previousCount := b.task.failureCount
+		b.task.request = b.makeRequest()
+		readErr = b.coordinator.runTasks([]*task{&b.task})
+		if readErr == nil || b.task.failureCount == previousCount || b.task.failureCount-initialCount >= minBackupAttempts {
+			break
+		}
+	}
+	if err = b.backup.syncCopy(b.target); err == nil && readErr != nil {
+		err = fmt.Errorf("%w: %w", ErrBackupIncomplete, readErr)
+	}
+	return b.addedBytes, err
+}
+
+func (b *ShardBackup) makeRequest() protocol.RecoveryRequest {
+	received := protocol.StoredCopy{ID: b.target.GetState().ID, End: b.target.GetReceivedEnd()}
+	return protocol.RecoveryRequest{Step: protocol.RecoveryStepReadUpdate, Log: received.DescribeLog(), CompactedGeneration: b.target.GetCompactedGeneration()}
+}
+
+func (b *ShardBackup) handleReport(current *task, report *protocol.RecoveryReport) error {
+	update := report.Update
+	if update == nil {
+		return b.coordinator.makeError(current, "the backup has commits that the shard lacks, and stays unchanged; if a repeat says so too, see docs/runbook.md#diverged-copy")
+	}
+	if err := b.target.ApplyUpdate(update); err != nil {
+		return err
+	}
+	b.backup.executor.Drain()
+	b.addedBytes += int64(len(update.Chunk))
+	if b.requiredLength = cmp.Or(b.requiredLength, update.CommittedLength); update.End.Length < b.requiredLength {
+		current.request = b.makeRequest()
+	}
+	if update.End.Length-b.target.GetState().End.Length >= backupSyncBytes {
+		return b.backup.syncCopy(b.target)
+	}
+	return nil
+}

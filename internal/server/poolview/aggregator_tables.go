@@ -1,0 +1,77 @@
+package poolview
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+const (
+	// aggregatorIdleTimeout outlasts the gap between two requests of a follower.
+	aggregatorIdleTimeout = 3 * time.Second
+	// remoteChangesTimeout lets a node whose own site hangs load another site's table within statusLoadTimeout.
+	remoteChangesTimeout = 1500 * time.Millisecond
+)
+
+// The intervals of these policies and of followerPolicy, and one inter-site round trip, add up to the age of a node's
+// figures, which must stay below maxStaleness.
+var (
+	shardPolicy = pollPolicy{interval: 200 * time.Millisecond, idleTimeout: aggregatorIdleTimeout, maxRequestCount: 1, failureTimeout: siteTimeout, maxLoadAttempts: 1}
+	sitePolicy  = pollPolicy{
+		interval: 200 * time.Millisecond, idleTimeout: aggregatorIdleTimeout, maxRequestCount: 4, failureTimeout: remoteChangesTimeout, maxLoadAttempts: aggregatorCandidateCount,
+	}
+)
+
+// newSiteTable returns the table that sums the shards of one site.
+func newSiteTable(backend *MapTracker, siteIndex int) *Table {
+	table := newTable(shardPolicy)
+	table.writer = &rowSummer{rows: &table.rows, parts: map[*row][]rowPart{}}
+	table.followMap(backend, coverShards, func(cluster *topology.Cluster) {
+		for index := len(table.sources); index < cluster.Sites[siteIndex].ShardCount; index++ {
+			table.sources = append(table.sources, &source{index: index, fetch: func(since protocol.ChangePosition) *protocol.ChangePage {
+				query := &protocol.Query{Shard: topology.MakeShardID(siteIndex, index), Since: &since}
+				return getChanges(executeWithin(backend, siteTimeout, protocol.Request{Operation: protocol.OperationReadChanges, Query: query})[0])
+			}})
+		}
+	})
+	return table
+}
+
+// newClusterTable returns the table that sums ownSite, which is the site at ownSiteIndex, and the tables of all other sites.
+func newClusterTable(backend *MapTracker, ownSiteIndex int, ownSite *Table) *Table {
+	table := newTable(sitePolicy)
+	table.writer = &rowSummer{rows: &table.rows, parts: map[*row][]rowPart{}, sumsSites: true}
+	table.followMap(backend, coverSites, func(cluster *topology.Cluster) {
+		for index := len(table.sources); index < len(cluster.Sites); index++ {
+			added := &source{index: index, siteName: cluster.Sites[index].Name, fetch: ownSite.ReadChanges}
+			if index != ownSiteIndex {
+				selector := newAggregatorSelector(cluster, index)
+				added.fetch = func(since protocol.ChangePosition) *protocol.ChangePage {
+					return selector.fetchChanges(backend, remoteChangesTimeout, protocol.Query{Since: &since})
+				}
+			}
+			table.sources = append(table.sources, added)
+		}
+	})
+	return table
+}
+
+// followMap sets coverSources. The table is incomplete while this node's configuration lacks a shard that may serve.
+func (table *Table) followMap(backend *MapTracker, cover func([]*source) coverage, addSources func(*topology.Cluster)) {
+	table.coverSources = func() coverage {
+		isMapCurrent := backend.ReadAllShards(addSources)
+		covered := cover(table.sources)
+		for index := range covered.sites {
+			covered.sites[index].isComplete = covered.sites[index].isComplete && isMapCurrent
+		}
+		return covered
+	}
+}
+
+func getChanges(response protocol.Response) *protocol.ChangePage {
+	if response.Code != protocol.CodeOK || response.Report == nil {
+		return nil
+	}
+	return response.Report.Changes
+}

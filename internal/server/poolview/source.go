@@ -1,0 +1,119 @@
+package poolview
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// FetchChanges returns the page after a position, or nil after a failure or a timeout. A follower makes one call at a time.
+type FetchChanges func(since protocol.ChangePosition) *protocol.ChangePage
+
+// pollPolicy says how a table polls each of its sources.
+type pollPolicy struct {
+	interval time.Duration
+	// idleTimeout is how long the table polls after its last read.
+	idleTimeout time.Duration
+	// maxRequestCount bounds the requests in progress. With several, a long round trip adds to the age only once.
+	maxRequestCount int
+	// A source is failing once its requests have failed for failureTimeout, or maxLoadAttempts times while the table loads.
+	failureTimeout  time.Duration
+	maxLoadAttempts int
+}
+
+// source is a shard or another table that a table follows. The table's mutex guards it.
+type source struct {
+	index int
+	// siteName is set for the table of one site.
+	siteName string
+	fetch    FetchChanges
+
+	position protocol.ChangePosition
+	coverage coverage
+	// snapshotCount counts the epochs of position.
+	snapshotCount int
+	isInSnapshot  bool
+	// isCurrent is set if the last response left no change unread.
+	isCurrent bool
+	// isLoaded is set once the source has been current or failing, since the table last started to poll.
+	isLoaded bool
+	// isFailing stays set until the source is current again.
+	isFailing bool
+
+	requestCount int
+	// lastSentAt is the send time of the latest request that got a page.
+	lastSentAt time.Time
+	// failureCount counts the failures since then, of which the first was sent at firstFailureAt.
+	failureCount   int
+	firstFailureAt time.Time
+}
+
+// startPoll requires the mutex. Only small requests overlap, so a slow snapshot creates no more work.
+func (table *Table) startPoll(polled *source) {
+	if polled.requestCount > 0 && !polled.isCurrent || polled.requestCount == table.policy.maxRequestCount {
+		return
+	}
+	polled.requestCount++
+	since, snapshotCount, sentAt := polled.position, polled.snapshotCount, time.Now()
+	go func() {
+		page := polled.fetch(since)
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		polled.requestCount--
+		switch {
+		case sentAt.Before(polled.lastSentAt) || snapshotCount != polled.snapshotCount: // Another response has overtaken this one.
+		case page == nil:
+			table.recordFailure(polled, sentAt)
+		case page.IsLoading:
+			polled.failureCount, polled.isCurrent = 0, false
+			polled.isLoaded = polled.isLoaded && table.rows.byName.Len() > 0 // Readers of an empty table gain by waiting.
+		case page.Next.Epoch != polled.position.Epoch || page.Next.Version >= polled.position.Version:
+			table.applyPage(polled, page, sentAt)
+		}
+		if page != nil && !polled.isCurrent && table.isPolling.Load() {
+			table.startPoll(polled)
+		}
+		table.updateCoverage()
+	}()
+}
+
+func (table *Table) recordFailure(failed *source, sentAt time.Time) {
+	if failed.failureCount++; failed.failureCount == 1 {
+		failed.firstFailureAt = sentAt
+	}
+	if time.Since(failed.firstFailureAt) >= table.policy.failureTimeout || !failed.isLoaded && failed.failureCount >= table.policy.maxLoadAttempts {
+		table.setLoaded(failed, true)
+	}
+}
+
+func (table *Table) setLoaded(loaded *source, isFailing bool) {
+	if loaded.isLoaded = true; loaded.isFailing != isFailing {
+		loaded.isFailing = isFailing
+		table.writer.handleFailureChange(loaded)
+	}
+}
+
+func (table *Table) applyPage(from *source, page *protocol.ChangePage, sentAt time.Time) {
+	if page.Next.Epoch != from.position.Epoch {
+		from.isInSnapshot = from.snapshotCount > 0 // The first one replaces nothing.
+		from.snapshotCount++
+		table.writer.startSnapshot(from)
+	}
+	for index := range page.Pools {
+		table.writer.putFigures(from, &page.Pools[index])
+	}
+	covered := decodeCoverage(page, sentAt)
+	if page.HasMore && !failpoint.IsEnabled("partial_page_renews_age") {
+		covered.includeOlder(from.coverage)
+	}
+	from.position, from.coverage, from.isCurrent, from.lastSentAt, from.failureCount = page.Next, covered, !page.HasMore, sentAt, 0
+	if page.HasMore {
+		return
+	}
+	if from.isInSnapshot && !failpoint.IsEnabled("snapshot_keeps_old_rows") {
+		from.isInSnapshot = false
+		table.writer.finishSnapshot(from)
+	}
+	table.setLoaded(from, false)
+}

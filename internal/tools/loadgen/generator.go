@@ -1,0 +1,249 @@
+package loadgen
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/tools/history"
+	"github.com/escrowd/escrowd/internal/tools/workload"
+)
+
+const (
+	// maxSleep bounds the lag of a follow-up that is scheduled while the dispatcher sleeps.
+	maxSleep = time.Millisecond
+	// bucketCount spreads the history over many slices, so that growing one stalls few requests.
+	bucketCount = 256
+	// The traffic runs on minThreadCount threads, plus one per ratePerThread attempts a second.
+	minThreadCount = 4
+	ratePerThread  = 10_000
+	// Retries after rights_unreachable are limited to retryRateFactor times the rate of attempts. They
+	// pile up for as long as a cut lasts, and would otherwise reach many times that rate.
+	retryRateFactor = 2
+	minRetryRate    = 1000
+)
+
+// Config holds the parameters of a Generator.
+type Config struct {
+	Target   *Target
+	Workload *workload.Workload
+	Plan     *workload.Plan
+	// Part selects the availability reads.
+	Part workload.Part
+	Options
+}
+
+// Generator sends the attempts of one plan.
+type Generator struct {
+	config Config
+	driver driver
+	cuts   workload.Cuts
+	// ctx ends when the traffic stops. Requests that are pending then count as having no response.
+	ctx         context.Context
+	cancel      context.CancelFunc
+	start       time.Time
+	retryBudget *rate.Limiter
+	// ids is indexed like Plan.Attempts, and holds each adaptive id from its first try on.
+	ids   []atomic.Pointer[string]
+	reads poolReads
+	// tries counts the sends in progress.
+	tries   sync.WaitGroup
+	buckets [bucketCount]struct {
+		sync.Mutex
+		calls []history.Call
+		// cartCalls is by attempt index.
+		cartCalls map[int][]history.Call
+	}
+
+	mutex        sync.Mutex
+	measurements Measurements
+	schedule     deadline.Queue[*request]
+	// backlogs holds, per site, the requests that wait for a connection. They need no goroutine
+	// and no timer, so that an outage does not overload the generator.
+	backlogs [][]*request
+	// pendingCount is the number of requests that are scheduled or wait for their response.
+	pendingCount int
+	// These are indexed like Plan.Attempts.
+	hasFollowUp, wasClosed []bool
+}
+
+// NewGenerator opens the connections for a run. The end of ctx stops the run and closes them.
+func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
+	generator := &Generator{config: config, hasFollowUp: make([]bool, len(config.Plan.Attempts)), wasClosed: make([]bool, len(config.Plan.Attempts))}
+	generator.cuts = workload.SelectCuts(config.Workload.ListFaults())
+	generator.ids = make([]atomic.Pointer[string], len(config.Plan.Attempts))
+	retryRate := max(minRetryRate, retryRateFactor*float64(len(config.Plan.Attempts))/float64(config.Workload.Duration))
+	generator.retryBudget = rate.NewLimiter(rate.Limit(retryRate), int(retryRate))
+	generator.backlogs = make([][]*request, config.Workload.Cluster.SiteCount)
+	siteRates := make([]float64, config.Workload.Cluster.SiteCount)
+	for index := range config.Plan.Attempts {
+		siteRates[config.Plan.Attempts[index].Site] += 1 / float64(config.Workload.Duration)
+	}
+	generator.reads.statuses = map[history.Status]struct{}{}
+	for streamIndex := range config.Workload.Streams {
+		for read := range config.Workload.GenerateReads(streamIndex, config.Part) {
+			siteRates[read.Site] += 1 / float64(config.Workload.Duration)
+			generator.reads.totalCount++
+		}
+	}
+	for siteIndex, rate := range siteRates {
+		if rate > 0 && config.Driver != DriverHTTP {
+			getElement(&generator.measurements.Sites, siteIndex).ClientCount = config.ClientCount
+		}
+	}
+	for index := range generator.buckets {
+		generator.buckets[index].cartCalls = map[int][]history.Call{}
+		generator.buckets[index].calls = make([]history.Call, 0, len(config.Plan.Attempts)*5/2/bucketCount)
+	}
+	generator.ctx, generator.cancel = context.WithCancel(ctx)
+	var err error
+	switch config.Driver {
+	case DriverHTTP:
+		driver := newHTTPDriver(config.Target)
+		driver.openConnections(generator.ctx, siteRates)
+		generator.driver = driver
+	case DriverClient:
+		generator.driver, err = newClientDriver(generator.ctx, config, siteRates)
+	case DriverProxy:
+		generator.driver, err = newProxyDriver(generator.ctx, config, siteRates)
+	default:
+		err = config.Validate()
+	}
+	if err != nil {
+		generator.cancel()
+		return nil, err
+	}
+	return generator, nil
+}
+
+// SetStart sets time 0 of the workload and of the history. It must precede SendTraffic.
+func (generator *Generator) SetStart(start time.Time) {
+	// The sum has a monotonic clock reading even if start has none.
+	now := time.Now()
+	generator.start = now.Add(start.Sub(now))
+}
+
+// GetElapsed returns the time since the start.
+func (generator *Generator) GetElapsed() time.Duration { return time.Since(generator.start) }
+
+// SendTraffic sends every attempt on schedule, whatever the cluster does. It returns once all are
+// complete, or at stopAt.
+func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
+	attempts := generator.config.Plan.Attempts
+	// Spare threads only spin for work, which takes cores from a cluster on the same machine.
+	threadCount := minThreadCount + (len(attempts)+generator.reads.totalCount)/int(1+ratePerThread*generator.config.Workload.Duration)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(threadCount, runtime.GOMAXPROCS(0))))
+	random := rand.New(rand.NewPCG(uint64(generator.config.Workload.Seed), uint64(len(attempts))))
+	for streamIndex := range generator.config.Workload.Streams {
+		generator.reads.pendingCount.Add(1)
+		generator.reads.running.Go(func() { generator.sendReads(streamIndex) })
+	}
+	var due []*request
+	for nextIndex, isIdle := 0, false; !isIdle; {
+		now := generator.GetElapsed()
+		if now >= stopAt || generator.ctx.Err() != nil {
+			// The remaining requests finish at once, without a response.
+			generator.cancel()
+			now, attempts = deadline.Never-1, attempts[:nextIndex]
+		}
+		generator.mutex.Lock()
+		for ; nextIndex < len(attempts) && attempts[nextIndex].Arrival <= now; nextIndex++ {
+			due = append(due, generator.admitAttempt(nextIndex))
+		}
+		for request, isDue := generator.schedule.PopDue(now); isDue; request, isDue = generator.schedule.PopDue(now) {
+			due = append(due, request)
+		}
+		for site := range generator.backlogs {
+			generator.resumeBacklog(uint8(site), 1) // A site that is down completes no try that would.
+		}
+		wakeAt := generator.schedule.GetEarliest()
+		isIdle = nextIndex == len(attempts) && generator.pendingCount == 0 && generator.reads.pendingCount.Load() == 0
+		generator.mutex.Unlock()
+
+		for _, request := range due {
+			request.firstNodeIndex = random.IntN(1 << 30)
+			go generator.runTry(request)
+		}
+		due = due[:0]
+		if nextIndex < len(attempts) {
+			wakeAt = min(wakeAt, attempts[nextIndex].Arrival)
+		}
+		now = generator.GetElapsed()
+		sleepPrecisely(min(wakeAt, now+maxSleep) - now)
+	}
+	generator.cancel()
+	generator.tries.Wait()
+	generator.reads.running.Wait()
+	generator.measurements.Reads = generator.reads.measurements
+	if proxies, isProxy := generator.driver.(*proxyDriver); isProxy {
+		generator.measurements.ProxyCPUTime = proxies.waitForExits()
+	}
+	return &generator.measurements
+}
+
+// sleepPrecisely sleeps in a system call, because an idle Go process rounds timers up to 1 ms.
+func sleepPrecisely(duration time.Duration) {
+	if duration > 0 {
+		timeout := unix.NsecToTimeval(duration.Nanoseconds())
+		_, _ = unix.Select(0, nil, nil, nil, &timeout) // An interruption only ends the sleep early.
+	}
+}
+
+func (generator *Generator) admitAttempt(index int) *request {
+	attempt := &generator.config.Plan.Attempts[index]
+	if attempt.HasDuplicate {
+		generator.scheduleRequest(&request{
+			attempt: attempt, attemptIndex: index, operation: history.OperationGrant, isDuplicate: true,
+			site: attempt.DuplicateSite, scheduledAt: attempt.Arrival + attempt.DuplicateDelay,
+		})
+	}
+	generator.pendingCount++
+	return &request{attempt: attempt, attemptIndex: index, operation: history.OperationGrant, site: attempt.Site, scheduledAt: attempt.Arrival}
+}
+
+func (generator *Generator) scheduleRequest(request *request) {
+	generator.pendingCount++
+	generator.schedule.Set(request, request.scheduledAt)
+}
+
+func (generator *Generator) recordCall(attemptIndex int, call *history.Call) {
+	bucket := &generator.buckets[attemptIndex%bucketCount]
+	bucket.Lock()
+	defer bucket.Unlock()
+	if generator.config.Plan.Attempts[attemptIndex].IsCart() {
+		bucket.cartCalls[attemptIndex] = append(bucket.cartCalls[attemptIndex], *call)
+	} else {
+		bucket.calls = append(bucket.calls, *call)
+	}
+}
+
+// ListCalls returns the history, in groups that share no id. No call may be in progress.
+func (generator *Generator) ListCalls() (groups [][]history.Call) {
+	for index := range generator.buckets {
+		bucket := &generator.buckets[index]
+		for attemptIndex, calls := range bucket.cartCalls {
+			bucket.calls = appendCartHistory(bucket.calls, &generator.config.Plan.Attempts[attemptIndex], calls)
+		}
+		clear(bucket.cartCalls)
+		groups = append(groups, bucket.calls)
+	}
+	return groups
+}
+
+// CopySecond returns what has been measured so far for one second of the run.
+func (generator *Generator) CopySecond(index int) *SecondMeasurements {
+	generator.mutex.Lock()
+	defer generator.mutex.Unlock()
+	copied := &SecondMeasurements{}
+	if index < len(generator.measurements.Seconds) {
+		copied.merge(&generator.measurements.Seconds[index])
+	}
+	return copied
+}
