@@ -1,0 +1,78 @@
+# The commit path
+
+**The concurrent copy is only in `8f64394a`.** `f305f244` reverts it, because [hand-overs on slow disks](#why-it-is-reverted) got worse.
+
+All figures are from 18 cores of a 32-core virtual machine that other jobs shared, with three nodes on its one ext4 disk.
+
+## Problem
+
+A flush syncs its frame and then `wal.bounds`, so a commit waits for two write latencies.
+
+The roofline of one lone grant over all three nodes, counted from the bare job's design:
+
+| | Bare job | The node, from an earlier trace of `ac715e8` |
+| --- | --- | --- |
+| Packets sent | 5 | 5 |
+| Synced writes; consecutive ones | 3; 1 | 6; 2 |
+| Wake-ups | 14 | 47 context switches |
+| System calls | 30 | 114 |
+
+`benchmarks/pathfloor` is now that job: one goroutine in a raw `epoll_pwait`, and one thread for `pwrite`. At 1,333 requests/s, its former
+goroutines and channels took 1,027 µs of CPU per response and the new loop 570, both with a p50 of 0.9 ms (one run each).
+
+## The frame and a copy of it, concurrently
+
+A slot of `wal.bounds` grows to 64 KiB, and holds "frame n−1 is durable" and a copy of frame n. One `io_submit` starts both writes. An intact slot
+restores a torn or damaged frame, and a torn slot requires only what was durable before. Larger frames keep the consecutive writes. The copy needs no
+offset: frame n−1 is always retained, so recovery puts the copy where the replay ends.
+
+Three alternating runs, of 3 s for `light-load` and 2 s for 256 callers:
+
+| | Consecutive writes | Concurrent copy | Bare job |
+| --- | --- | --- | --- |
+| `light-load` p50, ms | 1.90, 1.75, 1.97 | 1.50, 1.40, 1.58 | 0.8, 0.8, 0.8 |
+| p99, ms | 3.55, 2.81, 2.98 | 2.54, 2.22, 2.54 | 1.3, 1.2, 1.5 |
+| CPU per response, µs | 1,594, 1,561, 1,631 | 1,398, 1,370, 1,468 | 540, 549, 557 |
+| 256 callers, thousands/s | 85, 93, 82 | 99, 102, 94 | |
+
+The bare job's requests go directly to their leader, while `light-load` has hashed ids. One-core nodes and idle CPU were not measured.
+
+Its tests simulate a power loss before and after every sync of a direct file, and then damage each file in turn. They caught all four mutants.
+
+### Why it is reverted
+
+Failures in 20 other seeds of three tests of `replication/shard`:
+
+| Test | Consecutive writes | Concurrent copy |
+| --- | --- | --- |
+| `TestLeadershipReturnsOnlyAfterSlowDisksHaveRecovered` | 0 | 6 |
+| `TestDrainedLeaderWaitsForTheFlushesOfItsSuccessor` | 3 | 12 |
+| `TestKnownBugHaltAfterAFalseVouchOutlastsTheDivergedDisk` | 7 | 3 |
+
+**Wrong guess: a shorter flush can only help the timeouts.** All three passed with the copy on an earlier tree, with their one seed. The causes were not traced.
+The first may be `shouldReturnLeadership`: writes of 0 to 400 ms now give a median commit near its threshold of 200 ms. The second fails without the copy
+too, so drains on disks of 400 ms are already unreliable.
+
+## Remaining bottlenecks
+
+Shares of the nodes' CPU with the concurrent copy, from one `perf record` each:
+
+| | `light-load` | 256 callers | Batches |
+| --- | --- | --- | --- |
+| The Go scheduler | 30% | 23% | 5% |
+| Its monitor thread | 10% | 8% | |
+| Socket writes | 11% | 8% | 2% |
+| Submitting disk writes | 11% | 6% | |
+| The event loop, with its socket writes | 34% | 44% | 67% |
+| Applying entries, on the loop | | 9% | 23% |
+| Index inserts; index lookups; row puts, on the loop | | | 14%; 7%; 4% |
+
+## What to build next
+
+1. Make the two hand-over tests pass on every seed, and restore the copy.
+2. Let one goroutine own an epoll instance with the peer links, the client sockets and the disk's completions, as the bare job does. The scheduler and
+   its monitor are 40% of a lightly loaded node, and moving only the peer links would leave a hand-off for each response. Submissions must stay off that
+   goroutine and out of raw system calls, because [a frozen file system](frozen-file-systems.md) blocks them.
+3. Send a follower's acknowledgements before it applies entries. `Engine.Advance` sends all packets last.
+4. For batches, pass each 4,096 queued index entries to a goroutine that every lookup waits for, which keeps results deterministic. Hash a key's leading
+   control character into the low bits only, so that an id and its refusal marker share one cache miss. Neither gain has been measured.
