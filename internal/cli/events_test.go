@@ -18,7 +18,7 @@ func TestEventsCommandContinuesFromItsCursorFile(t *testing.T) {
 	runRemoteSteps(t, []remoteStep{
 		{line: "pool create show 10"},
 		{line: "grant create show 3 --id @fra:a"},
-		{line: events, expected: `"pool":"show","quantity":3,"grant_id":"@fra:a"}`},
+		{line: events, expected: `"pool":"show","quantity":3,"grant_id":"@fra:a","previous_state":"none"}`},
 		{line: "grant cancel @fra:a"},
 		{line: events + " --site iad", exitCode: exitFailure, expected: "not a next_cursor of this cluster and site"},
 		{line: "events --site lhr", exitCode: exitFailure, expected: `site="lhr" is not a site`},
@@ -41,7 +41,7 @@ func TestLongPollOutlastsTheTimeoutsOfOtherCalls(t *testing.T) {
 	sale := startSale(t, 0, 0)
 	const waitTime = 6 * time.Second
 	startedAt := time.Now()
-	page, err := sale.client.ReadEvents(t.Context(), client.EventQuery{WaitTime: waitTime})
+	page, err := sale.client.ReadEvents(t.Context(), client.EventQuery{Cursor: "now", WaitTime: waitTime})
 	if elapsed := time.Since(startedAt); err != nil || len(page.Events) > 0 || elapsed < waitTime || elapsed > waitTime+3*time.Second {
 		t.Errorf("page=%+v and error=%v after elapsed=%v", page, err, elapsed)
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os/exec"
 	"regexp"
@@ -24,19 +25,33 @@ type remoteStep struct {
 	expected string
 }
 
+// maxStatusAge is the documented age of the figures in a complete status or list.
+const maxStatusAge = time.Second
+
 func runRemoteSteps(t *testing.T, steps []remoteStep) {
 	t.Helper()
 	for _, step := range steps {
-		var output strings.Builder
-		root := NewRootCommand()
-		root.SetArgs(strings.Fields(step.line))
-		root.SetOut(&output)
-		root.SetErr(&output)
-		exitCode := GetExitCode(root.ExecuteContext(t.Context()))
-		if exitCode != step.exitCode || !strings.Contains(strings.Join(strings.Fields(output.String()), " "), step.expected) {
-			t.Fatalf("escrowd %s: got exit_code=%d and output=%s: expected %d and %q", step.line, exitCode, &output, step.exitCode, step.expected)
+		err := runRemoteStep(t.Context(), step)
+		// The status of a missing pool is never stale.
+		if err != nil && step.exitCode == 0 && (strings.HasPrefix(step.line, "pool get") || strings.HasPrefix(step.line, "pool list")) {
+			time.Sleep(maxStatusAge)
+			err = runRemoteStep(t.Context(), step)
 		}
+		requireNoError(t, err)
 	}
+}
+
+func runRemoteStep(ctx context.Context, step remoteStep) error {
+	var output strings.Builder
+	root := NewRootCommand()
+	root.SetArgs(strings.Fields(step.line))
+	root.SetOut(&output)
+	root.SetErr(&output)
+	exitCode := GetExitCode(root.ExecuteContext(ctx))
+	if exitCode != step.exitCode || !strings.Contains(strings.Join(strings.Fields(output.String()), " "), step.expected) {
+		return fmt.Errorf("escrowd %s: got exit_code=%d and output=%s: expected %d and %q", step.line, exitCode, &output, step.exitCode, step.expected)
+	}
+	return nil
 }
 
 // startRemoteCluster starts the sites fra and iad, and points ESCROWD_URL at fra-0.
