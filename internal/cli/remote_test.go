@@ -25,9 +25,6 @@ type remoteStep struct {
 	expected string
 }
 
-// maxStatusAge is the documented age of the figures in a complete status or list.
-const maxStatusAge = time.Second
-
 func runRemoteSteps(t *testing.T, steps []remoteStep) {
 	t.Helper()
 	for _, step := range steps {
