@@ -84,6 +84,7 @@ Dividing the pools among eight aggregators would also do, but multiplies the pol
 - A node whose whole site was down gave up before it had tried another site, and then did not wait for that site's table to load. The old tests of first reads found both.
 - The checker's bounds on a pool's allocation net a grant against a release of the same tick, but a sum over shards can see either alone. It now keeps both directions.
 
+- Callers shared a list's body only for 100 ms or one revision. On a slow machine 100 stalled readers of one list thus held 100 copies, and got `503`. Unsent lists are now shared by content.
 - A relayed read's success was the proxy's proof of a token, which a token for only some pools would also have passed. The proxy now asks the route of the changes.
 - `available_by_site` counted moving units in two sites. The excess now comes off the largest share.
 

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"sync"
 	"time"
 
@@ -25,9 +26,14 @@ type listKey struct {
 	tableRevision  uint64
 }
 
-// listBody is one encoded list.
+// listBody is the result of one pass over the table.
 type listBody struct {
-	page    poolview.PoolPage
+	page poolview.PoolPage
+	*listContent
+}
+
+// listContent is an encoded list, which equal bodies share.
+type listContent struct {
 	plain   []byte
 	hash    uint64
 	getGzip func() []byte
@@ -35,20 +41,22 @@ type listBody struct {
 	readerCount int
 }
 
-// PoolListWriter responds with the lists of a table. Callers with the same filter share one body, so that their number
-// multiplies neither the work nor the memory. It is safe for concurrent use.
+// PoolListWriter responds with the lists of a table. Concurrent callers with the same filter share the work, and callers
+// with equal lists share the memory, whenever they called. It is safe for concurrent use.
 type PoolListWriter struct {
 	table          *poolview.Table
 	maxUnsentBytes int
 
-	mutex       sync.Mutex
-	bodies      map[listKey]func() *listBody
-	unsentBytes int
+	mutex  sync.Mutex
+	bodies map[listKey]func() *listBody
+	// unsentContents is keyed by hash.
+	unsentContents map[uint64]*listContent
+	unsentBytes    int
 }
 
 // NewPoolListWriter returns a writer of the lists of table.
 func NewPoolListWriter(table *poolview.Table) *PoolListWriter {
-	return &PoolListWriter{table: table, maxUnsentBytes: maxUnsentListBytes, bodies: map[listKey]func() *listBody{}}
+	return &PoolListWriter{table: table, maxUnsentBytes: maxUnsentListBytes, bodies: map[listKey]func() *listBody{}, unsentContents: map[uint64]*listContent{}}
 }
 
 // WriteList responds with the result of Table.VisitPools. It reports false instead if too many lists are in progress.
@@ -97,9 +105,16 @@ func (writer *PoolListWriter) getBody(filter poolview.PoolFilter, notBefore time
 
 func (writer *PoolListWriter) makeBody(filter poolview.PoolFilter, notBefore time.Time) *listBody {
 	page, plain := encodePoolPage(writer.table, filter, notBefore)
-	return &listBody{page: page, plain: plain, hash: hashBody(plain), getGzip: sync.OnceValue(func() []byte {
-		return fasthttp.AppendGzipBytesLevel(nil, plain, fasthttp.CompressBestSpeed)
-	})}
+	hash := hashBody(plain)
+	writer.mutex.Lock()
+	content := writer.unsentContents[hash]
+	writer.mutex.Unlock()
+	if content == nil || !bytes.Equal(content.plain, plain) {
+		content = &listContent{plain: plain, hash: hash, getGzip: sync.OnceValue(func() []byte {
+			return fasthttp.AppendGzipBytesLevel(nil, plain, fasthttp.CompressBestSpeed)
+		})}
+	}
+	return &listBody{page, content}
 }
 
 // acquireBody reports whether the caller may send body. If so, it must call releaseBody.
@@ -111,6 +126,7 @@ func (writer *PoolListWriter) acquireBody(body *listBody) bool {
 			return false
 		}
 		writer.unsentBytes += len(body.plain)
+		writer.unsentContents[body.hash] = body.listContent
 	}
 	body.readerCount++
 	return true
@@ -121,5 +137,8 @@ func (writer *PoolListWriter) releaseBody(body *listBody) {
 	defer writer.mutex.Unlock()
 	if body.readerCount--; body.readerCount == 0 {
 		writer.unsentBytes -= len(body.plain)
+		if writer.unsentContents[body.hash] == body.listContent {
+			delete(writer.unsentContents, body.hash)
+		}
 	}
 }

@@ -88,3 +88,34 @@ func TestCallersShareOnlyABodyThatIsRecentEnough(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestEqualListsShareMemoryAtAnyInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var allocated atomic.Int64
+		table := poolview.NewFollower(func(since protocol.ChangePosition) *protocol.ChangePage {
+			return &protocol.ChangePage{
+				Pools: []protocol.PoolFigures{protocol.MakePoolFigures(&protocol.PoolCounters{Pool: "show", Limit: 9, Allocated: allocated.Load()}, true)},
+				Next:  protocol.ChangePosition{Epoch: 1, Version: since.Version + 1}, Sites: []protocol.SiteCoverage{{IsComplete: true}},
+			}
+		})
+		table.ReadChanges(protocol.ChangePosition{})
+		writer := NewPoolListWriter(table)
+		var bodies []*listBody
+		for _, allocatedCount := range []int64{1, 1, 1, 2, 2} {
+			allocated.Store(allocatedCount)
+			time.Sleep(10 * listSharingTime)
+			bodies = append(bodies, writer.getBody(poolview.PoolFilter{}, poolview.GetOldestCompleteTime()))
+			writer.acquireBody(bodies[len(bodies)-1])
+		}
+		if expected := 2 * len(bodies[0].plain); writer.unsentBytes != expected {
+			t.Errorf("got unsentBytes=%d for two distinct lists, expected %d", writer.unsentBytes, expected)
+		}
+		for _, body := range bodies {
+			writer.releaseBody(body)
+		}
+		if writer.unsentBytes != 0 || len(writer.unsentContents) != 0 {
+			t.Errorf("got unsentBytes=%d and content_count=%d without readers", writer.unsentBytes, len(writer.unsentContents))
+		}
+		time.Sleep(time.Minute)
+	})
+}
