@@ -19,6 +19,10 @@ pauses. After a request has timed out, the follower asks for the ordinary size a
 
 The large transfer gained nothing. Dropping only the pauses gave 9.3 and 11.6 s there, and missed the 2 s in the simulated case.
 
+**False urgency.** A wiped node raises the term, and a new leader counted no follower until its first acknowledgement. So the first chunks of
+an ordinary rebuild were urgent, and `TestLoopIterationsDoNotGrowWithStoredState` saw 1.3 MB allocated in one iteration. The first guess, that the limit of
+their growth was too high, was wrong: 3 of 2,297 chunks were urgent, and none should have been. A follower now counts until it is silent or requests a chunk (0.45 MB).
+
 **Fix for brief restarts.** A leader kept only 2 MiB of log for a silent follower, so after any restart under load that fetched every row of the shard. The leader now keeps
 up to 64 MiB for it, the amount that it already kept for a slow one, and drops them once the follower has missed more. Real processes on a busy machine, two alternating runs each:
 

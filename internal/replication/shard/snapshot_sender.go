@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"math/bits"
 	"time"
@@ -74,9 +75,13 @@ func (s *supervisor) serveChunk(to group.MemberID, request *chunkRequest) error 
 	return err
 }
 
-// canAcknowledge reports whether a member is responsive and needs no snapshot.
+// canAcknowledge reports whether a member is responsive and is not known to need a snapshot.
 func (s *supervisor) canAcknowledge(id group.MemberID) bool {
-	return id == s.replica.id || (s.isResponsive(id) && s.getFollower(id).match >= s.replica.raft.GetCompacted().Index)
+	if id == s.replica.id {
+		return true
+	}
+	member := s.getFollower(id)
+	return s.isResponsive(id) && cmp.Or(member.match, member.assumedMatch) >= s.replica.raft.GetCompacted().Index
 }
 
 func (s *supervisor) readRecordChunk(request *chunkRequest, chunkBytes int, sendChunk func(*chunk)) {

@@ -57,7 +57,7 @@ type follower struct {
 	isProven     bool
 	nextProbe    time.Duration
 	match        uint64
-	// assumedMatch replaces match until the follower has acknowledged an entry in this term.
+	// assumedMatch replaces match until the follower has acknowledged an entry in this term, or has requested a chunk.
 	assumedMatch uint64
 	isDeclining  bool
 	// currentTicks counts the consecutive ticks at which the follower was responsive and had the
@@ -104,7 +104,11 @@ func (s *supervisor) isResponsive(id group.MemberID) bool {
 }
 
 func (s *supervisor) recordChunkRequest(from group.MemberID, request *chunkRequest) {
-	if sender := s.followers[from]; sender != nil && request.Offset != sender.chunkOffset {
+	sender := s.followers[from]
+	if sender == nil {
+		return
+	}
+	if sender.assumedMatch = 0; request.Offset != sender.chunkOffset {
 		sender.chunkOffset, sender.lastProgress = request.Offset, s.replica.manager.clock
 	}
 }
