@@ -66,6 +66,15 @@ The guess that members' reports were the cause was wrong: two thirds were querie
 | A round after a quarter of the site's units, not an eighth | 0.46 |
 | The first round after a sixteenth, so that slower sales are placed too (a 32nd gave 0.51) | 0.49 |
 
+That left no margin: other seeds and schedules gave 0.49 to 0.51. Counting by kind showed that 0.067 were withdrawals of demands at other sites. A request for a box of 20 units asks four sites,
+and is decided one round trip later.
+
+| Withdrawal | Messages, two or three seeds |
+| --- | --- |
+| At once | 0.490, 0.502, 0.507 |
+| After 175 ms, which spares the donors whose units are in flight | 0.486, 0.492, 0.495 |
+| **None for the first demand of a shortage, which expires after 300 ms instead of 1 s** | 0.435, 0.442 |
+
 A query first did not count as a message that requires a reply. A broker then never suspected a cut-off site, and repeated its rounds for the whole cut.
 
 ## Without faults
@@ -109,16 +118,19 @@ The bold rows still miss the limit of 10%. No other median did in `onsale-15`, `
 ## Why the held-out workloads missed
 
 - **`regional-flash`** is cut off while its demand still counts as a burst, exactly like the first site of `moving-into-cut`. What differs is how much of the pool it has sold. A burst may
-  now take a multiple of its demand so far. We chose 2, the largest tried that keeps 80% there.
+  now take a multiple of its demand so far. We first chose 2, the largest tried that kept 80% there.
 - **`regional-venues`** has pools of 40 to 300 units, with too few requests to compare sites. A variance of 1 gave 97.2, and rounds after 12 units gave 97.5 for twice their messages. We kept neither.
 - **`moving-late`** cannot be told from `single-site-cut`. **`moving-hour`** moves 100 s before its cut, within the time constant; see the table above.
 
-| Multiple; seed 1 | 0 | 1.5 | **2** | 100 |
+| Multiple; seed 1 | 0 | **1.5** | 2 | 100 |
 | --- | --- | --- | --- | --- |
 | `regional-flash` | 79.0 | 87.4 | 92.8 | 100 |
 | `moving-into-cut` | 85.0 | 84.4 | 81.3 | 68.8 |
 
-`festival-*` and `drifting-*` were written after that choice, by an author who knew the policy, and no parameter changed afterwards. [Their results](../docs/performance.md#sales-during-a-cut)
+Those seeds were lucky. A round that ends just before the cut takes another 2.5 points, so 2 gave 78.3 after unrelated changes. In that worst phase 1.5 gives 81.9, and `regional-flash` has 89.6 to 92.6.
+Counting a burst as sustained once it has taken much of the pool was no better: 82.7 with 87.6, or 81.2 with 90.4.
+
+`festival-*` and `drifting-*` were written after the choice of 2, by an author who knew the policy, and nothing was tuned on them. [Their results](../docs/performance.md#sales-during-a-cut)
 meet 99% and 80% in the simulator, except for `festival-hour` at 96.4%, whose cause was not traced.
 
 ## Review

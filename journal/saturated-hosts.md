@@ -93,3 +93,17 @@ broker is suspected.
 
 **That margin was too small.** Once brokers stopped [dropping lease requests](placement.md), their responses added 0.6 messages. After unrelated changes had shifted the schedules, seeds 1 to 6
 cost 10.2, 6.8, 7.5, 8.5, 6.6 and 6.6, against a limit of 7.9. Most of the difference is pool notices inside a site, from 0.4 to 2.9 per response.
+
+## Queries that a queued response makes needless
+
+The polls were the visible part, but not the main one. Three kinds of message asked a slow broker's site for something that the transfer in its queue would make irrelevant.
+
+| Change, each by itself; 3.55 unsaturated | Messages, seeds 1, 2 and 4 | p90, s |
+| --- | --- | --- |
+| None | 10.2, 6.8, 8.5 | 7.2, 6.3, 7.3 |
+| A fallback broker does not poll for a request that its own units cover | 7.1, 6.6, 6.7 | 6.9, 4.4, 4.9 |
+| Only the acting broker, or a member that it has told, asks whether a pool exists. Suspicion of the broker no longer suffices | 5.2, 6.0, 5.9 | 3.5, 6.3, 6.0 |
+| A member asks for an estimate only once the response to its first request cannot be in a queue | 4.7, 4.8, 4.7 | 3.2, 3.4, 3.5 |
+| **All three** | 3.7, 3.8, 3.7 | 2.9, 2.9, 2.9 |
+
+The p99 fell from 8.0–9.2 s to 3.8–3.9 s. The price is that a request for a missing pool, whose broker has no quorum, gets its `404` after the fallback broker is chosen: about 1 s instead of 0.5 s.

@@ -201,6 +201,8 @@ type Demand struct {
 	Claims []UnitClaim
 	// NewDemandUnits makes a member's demand also a PlacementMemberReport.
 	NewDemandUnits float64
+	// IsBrief marks the first demand of a shortage to another site. It expires early, and is withdrawn only if it has Claims.
+	IsBrief bool
 }
 
 // PlacementKind selects the meaning of a PlacementMessage.

@@ -18,7 +18,7 @@ func (lifecycle *poolLifecycle) queryExistence(pool *pool) {
 	if pool.rights.Account != nil || pool.isKnownToExist || now < pool.waiters[0].arrivedAt+queryDelay {
 		return
 	}
-	if !pool.isUnknownAtBroker && !pool.rights.IsPrimary() && !lifecycle.outbox.IsSuspected(pool.rights.GetPrimary()) {
+	if !pool.isUnknownAtBroker && lifecycle.tree.SelectBroker(pool.name, lifecycle.shard.GetSiteIndex()) != lifecycle.shard {
 		return // A slow broker would otherwise cause a query for each request.
 	}
 	origin := lifecycle.Cluster.GetOrigin(pool.name)

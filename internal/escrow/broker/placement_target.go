@@ -12,7 +12,7 @@ const (
 	// Demand of a lower mean age than this may be a burst that moves on, so it leaves the other sites a larger reserve.
 	sustainedDemandAge = 3500 * time.Millisecond
 	// Even a burst may take this multiple of what it has asked for so far, or a sale of seconds would end before it is placed.
-	continuationFactor = 2
+	continuationFactor = 1.5
 	// The prior counts as much as a demand for this fraction of the free units.
 	priorFraction = 1.0 / 128
 	// noiseUnits is the variance of a site's demand per requested unit.

@@ -56,12 +56,15 @@ func (pool *Pool) HandleUnitsReport(now time.Duration, from topology.ShardID, ex
 	}
 }
 
-// needsMemberPoll reports whether this shard acts as a fallback broker for a waiting request.
+// needsMemberPoll reports whether this shard acts as a fallback broker for a request that its own units do not cover.
 func (pool *Pool) needsMemberPoll(now time.Duration) bool {
 	if pool.tree.IsPrimary(pool.name, pool.tree.Shard) {
 		return false
 	}
-	return slices.ContainsFunc(pool.subscribers, func(current *subscriber) bool { return current.hasRecentHints(now) }) ||
+	needsUnits := func(current *subscriber) bool {
+		return current.hasRecentHints(now) && (!current.isCovered || current.shortage.RequestsCounts)
+	}
+	return slices.ContainsFunc(pool.subscribers, needsUnits) ||
 		pool.need.MaxQuantity > 0 && pool.tree.SelectBroker(pool.name, pool.tree.GetSiteIndex()) == pool.tree.Shard
 }
 

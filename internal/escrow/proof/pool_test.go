@@ -232,3 +232,33 @@ func TestBrokerAboutToRunOutReportsItsAttemptRate(t *testing.T) {
 		t.Errorf("requests=%+v, expected one with attemptRate=%v", sent.LeaseRequests, attemptRate)
 	}
 }
+
+func TestEstimateIsNotRequestedWhileTheFirstRequestMayBeQueued(t *testing.T) {
+	fixture := newFixture(t, member)
+	fixture.need.AddRequest(2, fixture.now, true)
+	fixture.shard.HasQueuedMessages = true
+	fixture.runFor(timing.GatherTimeout)
+	fixture.need.RequestsEstimate = true
+	fixture.runFor(time.Second)
+	queued, _ := fixture.shard.TakeMessages(ownBroker)
+	fixture.shard.HasQueuedMessages = false
+	fixture.runFor(timing.UrgentRetryInterval)
+	later, _ := fixture.shard.TakeMessages(ownBroker)
+	if len(queued.LeaseRequests) != 1 || len(later.LeaseRequests) == 0 || !later.LeaseRequests[0].Shortage.RequestsEstimate {
+		t.Errorf("requests=%v, then %v, expected one, and a request for an estimate after its delivery", queued.LeaseRequests, later.LeaseRequests)
+	}
+}
+
+func TestFallbackBrokerPollsOnlyForRequestsThatItCannotCover(t *testing.T) {
+	const freeUnits = 4
+	for shortage, expectsPoll := range map[protocol.Shortage]bool{
+		{Quantity: freeUnits}: false, {Quantity: freeUnits + 1}: true, {Quantity: freeUnits, RequestsCounts: true}: true,
+	} {
+		fixture := newFixture(t, member)
+		fixture.shard.AddCount(origin, -freeUnits)
+		fixture.requestLease(escrowtest.GetShardID(1, 2), shortage)
+		if sent, _ := fixture.shard.TakeMessages(escrowtest.GetShardID(1, 3)); (len(sent.PoolNotices) > 0) != expectsPoll {
+			t.Errorf("shortage=%+v caused notices=%v, expectsPoll=%v", shortage, sent.PoolNotices, expectsPoll)
+		}
+	}
+}

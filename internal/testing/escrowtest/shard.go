@@ -22,6 +22,8 @@ type Shard struct {
 	Account *ledger.Pool
 	// Suspected holds the peers that are suspected, but not yet unreachable.
 	Suspected map[topology.ShardID]bool
+	// HasQueuedMessages keeps ConfirmDelivery from confirming any message.
+	HasQueuedMessages bool
 	// NeedsNewEntry is set from RequireNewEntry until Commit.
 	NeedsNewEntry bool
 
@@ -112,7 +114,9 @@ func (shard *Shard) HasResponded(peer topology.ShardID) bool { return !shard.Sus
 func (*Shard) GetLeaderTerm(topology.ShardID) uint64 { return 1 }
 
 // ConfirmDelivery implements protocol.Peers.
-func (*Shard) ConfirmDelivery(topology.ShardID, time.Duration) bool { return true }
+func (shard *Shard) ConfirmDelivery(topology.ShardID, time.Duration) bool {
+	return !shard.HasQueuedMessages
+}
 
 // ProbeShard implements protocol.Peers.
 func (*Shard) ProbeShard(topology.ShardID) {}
