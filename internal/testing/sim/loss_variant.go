@@ -98,13 +98,12 @@ func (run *lossRun) loseMachines() (returnMachines func() func()) {
 func (run *lossRun) settle() {
 	run.simulator.RunFor(maxResponseTime) // The calls in progress end.
 	calls := run.simulator.ListRecordedCalls()
-	if !run.mayLackCopy { // The final checks then find a remotely durable write only if a copy has kept it.
-		calls = slices.DeleteFunc(calls, func(call disaster.RecordedCall) bool {
-			return call.Request.IsRemote && !call.IsUncertain() && !run.simulator.mayHaveForgotten(call.Request.ID, run.simulator.now)
-		})
+	// The final checks then find a remotely durable write only if a copy has kept it. Its pool can be deleted between two tries.
+	isOmitted := func(call disaster.RecordedCall) bool {
+		return !run.mayLackCopy && call.Request.IsRemote && !call.IsUncertain() && !run.simulator.mayHaveForgotten(call.Request.ID, run.simulator.now)
 	}
 	run.repeatCommand(func() error {
-		_, err := run.simulator.Settle(disaster.SettleOptions{Calls: calls})
+		_, err := run.simulator.Settle(disaster.SettleOptions{Calls: slices.DeleteFunc(slices.Clone(calls), isOmitted)})
 		return err
 	})
 	run.runLoad()
