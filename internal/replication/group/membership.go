@@ -6,10 +6,10 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// GetInitialMembership returns the membership with which shard is created.
+// GetInitialMembership returns the membership with which the current incarnation of shard is created.
 func GetInitialMembership(cluster *topology.Cluster, shard topology.ShardID) Membership {
 	var voters []MemberID
-	for _, node := range cluster.GetInitialReplicas(shard) {
+	for _, node := range cluster.GetFoundingReplicas(shard) {
 		voters = append(voters, MakeMemberID(0, node))
 	}
 	return Membership{Voters: UniteMembers(voters)}

@@ -3,7 +3,16 @@ package group
 import (
 	"slices"
 	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
+
+func TestRecoveredShardStartsWithTheVotersOfItsRecovery(t *testing.T) {
+	cluster := &topology.Cluster{Recoveries: []topology.Recovery{{Shards: []topology.RecoveredShard{{Shard: 0, Replicas: []topology.NodeID{4, 0, 3}}}}}}
+	if voters := ListNodes(GetInitialMembership(cluster, 0).Voters); !slices.Equal(voters, []topology.NodeID{0, 3, 4}) {
+		t.Errorf("voters=%v, expected the recovery's nodes 0, 3 and 4", voters)
+	}
+}
 
 func TestInvalidMembershipChangesHaveNoEffect(t *testing.T) {
 	current := Membership{Voters: []MemberID{1}}
