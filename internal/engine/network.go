@@ -42,9 +42,10 @@ func (network network) ReportParked(shard topology.ShardID, caller allocator.Cal
 }
 
 func (network network) SendEnvelope(envelope *protocol.Envelope) {
-	if network.findLeader(envelope.To) != nil {
-		network.localEnvelopes = append(network.localEnvelopes, envelope)
-		return
+	if leader := network.findLeader(envelope.To); leader != nil {
+		if network.localEnvelopes = append(network.localEnvelopes, envelope); leader.IsServing() {
+			return
+		}
 	}
 	if !network.config.Cluster.HasShard(envelope.To) {
 		return
@@ -53,7 +54,7 @@ func (network network) SendEnvelope(envelope *protocol.Envelope) {
 	if envelope.RequiresReply() {
 		network.directory.expectReply(route)
 	}
-	if route.node != network.config.Node {
+	if route.node != network.config.Node && network.findLeader(envelope.To) == nil {
 		envelope.SentAt, envelope.EchoedTime = network.now.Monotonic, route.echoedTime
 		if sender := network.findLeader(envelope.From); sender != nil {
 			envelope.OutputDelay = sender.GetOutputDelay(network.now.Monotonic)
@@ -64,16 +65,22 @@ func (network network) SendEnvelope(envelope *protocol.Envelope) {
 	}
 }
 
+// isServedLocally is false for a leader that is unregistered or halted. It is probed like any shard that does not respond.
+func (engine *Engine) isServedLocally(shard topology.ShardID) bool {
+	leader := engine.findLeader(shard)
+	return leader != nil && leader.IsServing()
+}
+
 func (network network) IsReachable(shard topology.ShardID) bool {
-	return network.findLeader(shard) != nil || network.config.Cluster.HasShard(shard) && network.directory.isReachable(network.directory.getRoute(shard))
+	return network.isServedLocally(shard) || network.config.Cluster.HasShard(shard) && network.directory.isReachable(network.directory.getRoute(shard))
 }
 
 func (network network) IsSuspected(shard topology.ShardID) bool {
-	return network.findLeader(shard) == nil && network.directory.getRoute(shard).probeCount >= suspectedProbeCount
+	return !network.isServedLocally(shard) && network.directory.getRoute(shard).probeCount >= suspectedProbeCount
 }
 
 func (network network) HasResponded(shard topology.ShardID) bool {
-	return network.findLeader(shard) != nil || (network.now.Monotonic < network.directory.getRoute(shard).replyExpiresAt && !network.IsSuspected(shard))
+	return network.isServedLocally(shard) || (network.now.Monotonic < network.directory.getRoute(shard).replyExpiresAt && !network.IsSuspected(shard))
 }
 
 func (network network) GetLeaderTerm(shard topology.ShardID) uint64 {
@@ -82,7 +89,7 @@ func (network network) GetLeaderTerm(shard topology.ShardID) uint64 {
 
 func (network network) ConfirmDelivery(shard topology.ShardID, sentAt time.Duration) bool {
 	route := network.directory.getRoute(shard)
-	if route.respondedThrough >= sentAt || network.findLeader(shard) != nil {
+	if route.respondedThrough >= sentAt || network.isServedLocally(shard) {
 		// A slow leader also needs longer to commit its response.
 		return network.now.Monotonic >= sentAt+min(3*network.directory.getExcessDelay(route), 2*maxLeaderRoundTrip)
 	}
@@ -94,7 +101,7 @@ func (network network) ConfirmDelivery(shard topology.ShardID, sentAt time.Durat
 }
 
 func (network network) ProbeShard(shard topology.ShardID) {
-	if network.findLeader(shard) == nil && network.config.Cluster.HasShard(shard) {
+	if !network.isServedLocally(shard) && network.config.Cluster.HasShard(shard) {
 		network.directory.verifyRoute(network.directory.getRoute(shard))
 	}
 }

@@ -106,3 +106,20 @@ func TestDeposedLeaderReportsNoHalt(t *testing.T) {
 	scenario.finish()
 	scenario.require(len(scenario.haltRecords) == 0, "haltRecords=%q, expected none", scenario.haltRecords)
 }
+
+// A leader that is unregistered or halted drops demands, also those of another leader on its node.
+func TestShardBypassesAHaltedBrokerOnItsOwnNode(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 1000)
+	broker := scenario.cluster.GetBroker(showPool, 0)
+	scenario.Kill(scenario.GetLeader(broker))
+	scenario.RunFor(progressDelay)
+	node := scenario.GetLeader(broker)
+	conflictingReport := protocol.Envelope{From: topology.MakeShardID(1, 0), To: broker, Term: 1, Incarnation: 2, RecordedIncarnation: 2}
+	scenario.network.sendPacket(topology.MakeNodeID(1, 0), node, &protocol.Packet{Envelopes: []protocol.Envelope{conflictingReport}})
+	scenario.RunFor(time.Second)
+	home := topology.MakeShardID(0, node.GetIndex())
+	scenario.require(len(scenario.haltRecords) == 1 && scenario.GetLeader(home) == node, "haltRecords=%q, expected one beside the leader of home=%v", scenario.haltRecords, home)
+	call := scenario.submitOnce(node, makeGrant(scenario.MakeHomedID(home), 500))
+	scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected units of the other site", call)
+}
