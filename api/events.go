@@ -53,6 +53,9 @@ type Event struct {
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	// OpensAt is that of a created pool.
 	OpensAt time.Time `json:"opens_at,omitzero"`
+	// Channel is that of the grant, and Windows those of a schedule.
+	Channel string   `json:"channel,omitempty"`
+	Windows []Window `json:"windows,omitzero"`
 }
 
 // EventPage is a part of one site's event feed.

@@ -60,6 +60,7 @@ paths:
                 quantity: {$ref: "#/components/schemas/Quantity"}
                 items: {$ref: "#/components/schemas/Items"}
                 reference: {$ref: "#/components/schemas/Reference"}
+                channel: {$ref: "#/components/schemas/Channel"}
                 ttl_ms: {$ref: "#/components/schemas/TTL"}
       responses:
         "201":
@@ -406,6 +407,42 @@ paths:
                 additionalProperties: false
                 required: [id, pool]
                 properties:
+                  id: {$ref: "#/components/schemas/Name"}
+                  pool: {$ref: "#/components/schemas/Name"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "422": {$ref: "#/components/responses/Unprocessable"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/pools/{pool}/schedule:
+    parameters: [{$ref: "#/components/parameters/Pool"}, {$ref: "#/components/parameters/PoolInQuery"}]
+    put:
+      operationId: schedulePool
+      summary: Set when a pool is on sale (role admin)
+      description: Of conflicting calls the later wins, and a repeat does not undo a later call.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              description: The id is scoped to the pool.
+              required: [windows]
+              properties:
+                id: {$ref: "#/components/schemas/Name"}
+                windows: {$ref: "#/components/schemas/Windows"}
+      responses:
+        "200":
+          description: Every site has the schedule.
+          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id, pool, windows]
+                properties:
+                  windows: {$ref: "#/components/schemas/Windows"}
                   id: {$ref: "#/components/schemas/Name"}
                   pool: {$ref: "#/components/schemas/Name"}
         "404": {$ref: "#/components/responses/NotFound"}
@@ -769,6 +806,18 @@ components:
     TTL: {type: integer, nullable: true, format: int64, minimum: 1, maximum: 31536000000, description: Milliseconds until an unconfirmed hold expires.}
     State: {type: string, enum: [held, confirmed, released, expired, none]}
     Reference: {type: string, nullable: true, maxLength: 255, description: "The caller's own text, up to 255 bytes without control characters. A repeat must have the same."}
+    Channel: {type: string, nullable: true, minLength: 1, maxLength: 64, description: "A grant is decided only in a window of its channel, or in one without a channel."}
+    Windows:
+      type: array
+      maxItems: 16
+      description: A pool is on sale in these intervals. An absent time leaves that end unbounded.
+      items:
+        type: object
+        additionalProperties: false
+        properties:
+          channel: {$ref: "#/components/schemas/Channel"}
+          opens_at: {type: string, nullable: true, format: date-time}
+          closes_at: {type: string, nullable: true, format: date-time}
     Durability:
       type: string
       enum: [local, remote]
@@ -845,6 +894,7 @@ components:
         remaining: {$ref: "#/components/schemas/Units"}
         expires_at: {type: string, format: date-time, description: Present in the states held and expired.}
         reference: {$ref: "#/components/schemas/Reference"}
+        channel: {$ref: "#/components/schemas/Channel"}
     Release:
       type: object
       additionalProperties: false
@@ -864,6 +914,7 @@ components:
         if_state: {$ref: "#/components/schemas/IfState"}
         id: {$ref: "#/components/schemas/Name"}
         reference: {$ref: "#/components/schemas/Reference"}
+        channel: {$ref: "#/components/schemas/Channel"}
         grant_id: {$ref: "#/components/schemas/Name"}
         pool: {$ref: "#/components/schemas/Name"}
         quantity: {$ref: "#/components/schemas/Quantity"}
@@ -924,6 +975,7 @@ components:
           additionalProperties: {$ref: "#/components/schemas/Units"}
         open: {type: boolean}
         opens_at: {type: string, format: date-time, description: Absent once a call has opened or closed the pool.}
+        windows: {$ref: "#/components/schemas/Windows"}
         complete: {type: boolean, description: False if some shards' figures are missing or old.}
     Event:
       type: object
@@ -943,9 +995,11 @@ components:
         grant_id: {type: string, description: Absent for a change to a pool.}
         id: {type: string, description: "The id of the release, extension, adjustment or call on a pool."}
         reference: {$ref: "#/components/schemas/Reference"}
+        channel: {$ref: "#/components/schemas/Channel"}
         previous_state: {$ref: "#/components/schemas/State"}
         expires_at: {type: string, format: date-time, description: In the events of a hold before its confirm.}
         opens_at: {type: string, format: date-time, description: That of a created pool.}
+        windows: {$ref: "#/components/schemas/Windows"}
     Audit:
       type: object
       additionalProperties: false

@@ -22,6 +22,7 @@ type (
 	AuditList       = api.AuditList
 	Event           = api.Event
 	EventPage       = api.EventPage
+	Window          = api.Window
 	BootstrapStatus = api.BootstrapStatus
 	PendingShard    = api.PendingShard
 )

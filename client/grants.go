@@ -73,6 +73,8 @@ type GrantRequest struct {
 	Durability Durability
 	// Reference is your own text of up to 255 bytes, such as an order number. Reads, exports and events have it.
 	Reference string
+	// Channel lets the request buy in the windows of a Schedule that name it.
+	Channel string
 }
 
 // Grant describes an id. A cart has Items instead of Pool, Quantity and Remaining, except in a pool's export, where
@@ -89,6 +91,7 @@ type Grant struct {
 	// ExpiresAt is set in StateHeld and StateExpired.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	Reference string    `json:"reference,omitzero"`
+	Channel   string    `json:"channel,omitzero"`
 	// Replayed is set if an earlier request saved this response. That may be an attempt of the same call.
 	Replayed bool `json:"replayed,omitzero"`
 	// CurrentState is set by Grant, Confirm and Extend. It differs from State if the grant has changed since the replayed call.
@@ -143,13 +146,14 @@ func (client *Client) Grant(ctx context.Context, request GrantRequest) (Grant, e
 		item.addTTL(request.TTL)
 	}
 	item.addOptionalName("reference", request.Reference)
+	item.addOptionalName("channel", request.Channel)
 	item.addDurability(request.Durability)
 	grant, err := client.executeGrantItem(ctx, request.ID, item)
 	if err != nil {
 		return Grant{}, err
 	}
 	grant.State, grant.Remaining = StateConfirmed, grant.Quantity
-	grant.Reference = request.Reference
+	grant.Reference, grant.Channel = request.Reference, request.Channel
 	for index, granted := range grant.Items {
 		grant.Items[index].Remaining = granted.Quantity
 	}

@@ -39,6 +39,8 @@ type Pool struct {
 	Open        bool  `json:"open"`
 	// OpensAt is zero if the pool has none, or if a call has opened or closed it.
 	OpensAt time.Time `json:"opens_at,omitzero"`
+	// Windows are those of the Schedule in force. Open applies to requests without a channel.
+	Windows []Window `json:"windows,omitempty"`
 	// Complete is false if some shards' figures are missing or old.
 	Complete bool `json:"complete"`
 }

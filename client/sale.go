@@ -30,3 +30,17 @@ func (client *Client) executeSaleCall(ctx context.Context, name, suffix, id stri
 	result, err := client.executeCall(ctx, makePoolCall(http.MethodPost, name, suffix, saleCall{id}, &saleResult{}))
 	return isReplayed(result.header), err
 }
+
+// Schedule says when a pool is on sale. Without Windows it never is.
+type Schedule struct {
+	// ID is scoped to the pool, like those of OpenPool and ClosePool.
+	ID      string   `json:"id"`
+	Pool    string   `json:"-"`
+	Windows []Window `json:"windows"`
+}
+
+// SchedulePool overrides a pool's OpensAt and its earlier schedules, opens and closes. It returns like ClosePool.
+func (client *Client) SchedulePool(ctx context.Context, schedule Schedule) (replayed bool, err error) {
+	result, err := client.executeCall(ctx, makePoolCall(http.MethodPut, schedule.Pool, "/schedule", schedule, &placementResult{}))
+	return isReplayed(result.header), err
+}

@@ -37,6 +37,7 @@ func newGrantCommand() *cobra.Command {
 	create.Flags().StringVar(&request.ID, "id", "", "request id, such as @fra:order-123 (default: a new one)")
 	create.Flags().DurationVar(&request.TTL, "ttl", 0, "hold the units for this long, unless they are confirmed")
 	create.Flags().StringVar(&request.Reference, "reference", "", "your own text, such as an order number, for reads, exports and events")
+	create.Flags().StringVar(&request.Channel, "channel", "", "the sales channel, which a pool's schedule may admit earlier")
 
 	var release client.ReleaseRequest
 	releaseCommand := flags.addCommand(group, "release ID", "Return some or all of a grant's units", func(ctx context.Context, remote *remote, arguments []string) error {

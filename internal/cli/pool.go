@@ -26,6 +26,7 @@ func newPoolCommand() *cobra.Command {
 
 	addPoolImportCommand(group, flags)
 	addPoolPlaceCommand(group, flags)
+	addPoolScheduleCommand(group, flags)
 	addSaleCommand(group, flags, true, "open POOL", "Open a pool in every site, whatever its --opens-at")
 	addSaleCommand(group, flags, false, "close POOL", "Stop granting new ids of a pool in every site")
 

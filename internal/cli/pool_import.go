@@ -88,13 +88,16 @@ func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows
 		if len(placements) > 0 {
 			remote.command.PrintErrf("%d new or existing pools would be placed by their site_weights\n", len(placements))
 		}
+		if count := len(planSchedules(rows)); count > 0 {
+			remote.command.PrintErrf("%d new or existing pools would be scheduled by their windows\n", count)
+		}
 		return printImportPlan(remote, newRows, len(rows)-len(newRows))
 	}
 	createdCount, err := importer.createPools(remote, newRows)
 	if err != nil {
 		return fmt.Errorf("created %d of %d new pools; the command is safe to repeat:\n%w", createdCount, len(newRows), err)
 	}
-	if err := placePools(remote, placements, importer.flags.timeout); err != nil {
+	if err := errors.Join(schedulePools(remote, planSchedules(rows), importer.flags.timeout), placePools(remote, placements, importer.flags.timeout)); err != nil {
 		return fmt.Errorf("every pool exists, and the import %w", err)
 	}
 	document := struct {
@@ -126,6 +129,17 @@ func planPlacements(ctx context.Context, remote *remote, rows []poolcsv.Row) (pl
 		}
 	}
 	return placements, poolcsv.JoinErrors(errs)
+}
+
+// planSchedules uses a new id, so that a file can restore earlier windows.
+func planSchedules(rows []poolcsv.Row) (schedules []client.Schedule) {
+	id := rand.Text()
+	for _, row := range rows {
+		if row.Windows != nil {
+			schedules = append(schedules, client.Schedule{ID: id, Pool: row.Name, Windows: row.Windows})
+		}
+	}
+	return schedules
 }
 
 // listAllPools fails if a pool may be missing.
@@ -161,7 +175,10 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 			// A repeated creation compares opens_at only if it has one.
 			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolExists,
 				"opens at "+formatOpeningTime(pool.OpensAt)+", but its opens_at is empty: restore the time, or run `escrowd pool open` first"))
-		} else if pool.Limit != row.Limit || !pool.OpensAt.Equal(row.OpensAt) {
+		} else if pool.Limit != row.Limit || row.Windows == nil && !pool.OpensAt.Equal(row.OpensAt) {
+			if row.Windows != nil {
+				row.OpensAt = time.Time{} // The windows override any that the pool was created with.
+			}
 			differingRows = append(differingRows, row)
 		}
 	}
@@ -208,9 +225,10 @@ func (importer *poolImport) createPools(remote *remote, rows []poolcsv.Row) (int
 
 func printImportPlan(remote *remote, newRows []poolcsv.Row, existingCount int) error {
 	type plannedPool struct {
-		Name    string    `json:"name"`
-		Limit   int64     `json:"limit"`
-		OpensAt time.Time `json:"opens_at,omitzero"`
+		Name    string          `json:"name"`
+		Limit   int64           `json:"limit"`
+		OpensAt time.Time       `json:"opens_at,omitzero"`
+		Windows []client.Window `json:"windows,omitempty"`
 	}
 	document := struct {
 		Pools    []plannedPool `json:"to_create"`
@@ -218,8 +236,12 @@ func printImportPlan(remote *remote, newRows []poolcsv.Row, existingCount int) e
 	}{Existing: existingCount}
 	pools := &table{header: "POOL\tLIMIT\tOPENS_AT"}
 	for _, row := range newRows {
-		document.Pools = append(document.Pools, plannedPool{row.Name, row.Limit, row.OpensAt})
+		if row.Windows != nil {
+			row.OpensAt = time.Time{}
+		}
+		document.Pools = append(document.Pools, plannedPool{row.Name, row.Limit, row.OpensAt, row.Windows})
 		pools.addRow(row.Name, row.Limit, formatOpeningTime(row.OpensAt))
 	}
+	addNonZeroColumn(pools, "WINDOWS", newRows, func(row poolcsv.Row) string { return poolcsv.FormatWindows(row.Windows) })
 	return remote.printResult(document, pools, (&table{header: "TO_CREATE\tEXISTING"}).addRow(len(newRows), existingCount))
 }

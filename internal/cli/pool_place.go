@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cli/poolcsv"
@@ -46,19 +43,9 @@ func (placer *poolPlacer) parseArguments(_ *cobra.Command, arguments []string) (
 
 // placeSelectedPools also places the pools of an incomplete list, and then fails.
 func (placer *poolPlacer) placeSelectedPools(ctx context.Context, remote *remote, names []string) error {
-	var listErr error
-	if placer.prefix != "" {
-		time.Sleep(maxListStaleness) // The list must have the pools that the previous command created.
-		list, err := remote.FindPools(ctx, client.PoolFilter{Prefix: placer.prefix})
-		if err != nil {
-			return fmt.Errorf("list the pools: %w", err)
-		}
-		if listErr = requireComplete(list.Complete); len(list.Pools) == 0 {
-			return cmp.Or(listErr, fmt.Errorf("no pool's name begins with --prefix=%q", placer.prefix))
-		}
-		for _, pool := range list.Pools {
-			names = append(names, pool.Name)
-		}
+	names, listErr := selectPools(ctx, remote, names, placer.prefix)
+	if len(names) == 0 {
+		return listErr
 	}
 	document := struct {
 		client.Placement
@@ -75,32 +62,9 @@ func (placer *poolPlacer) placeSelectedPools(ctx context.Context, remote *remote
 	return errors.Join(remote.printResult(document, result), listErr)
 }
 
-// placePools applies timeout to each call. It continues after one that is saved with pending sites, or whose pool does not
-// exist, and stops after any other error.
 func placePools(remote *remote, placements []client.Placement, timeout time.Duration) error {
-	var placedCount atomic.Int64
-	errs := make([]error, len(placements))
-	group, groupCtx := errgroup.WithContext(remote.command.Context())
-	group.SetLimit(importConcurrency)
-	for index, placement := range placements {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(groupCtx, timeout)
-			defer cancel()
-			_, err := remote.PlacePool(ctx, placement)
-			switch {
-			case err == nil:
-				placedCount.Add(1)
-			case errors.Is(err, client.ErrRightsUnreachable), errors.Is(err, client.ErrPoolNotFound):
-				errs[index] = err
-			default:
-				return fmt.Errorf("pool=%s: %w", placement.Pool, err)
-			}
-			return nil
-		})
-	}
-	err := group.Wait()
-	if err = errors.Join(err, poolcsv.JoinErrors(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))); err != nil {
-		return fmt.Errorf("placed %d of %d pools in every site; the command is safe to repeat:\n%w", placedCount.Load(), len(placements), err)
-	}
-	return nil
+	return sendPoolCalls(remote, "placed", placements, timeout, func(ctx context.Context, placement client.Placement) (string, error) {
+		_, err := remote.PlacePool(ctx, placement)
+		return placement.Pool, err
+	})
 }

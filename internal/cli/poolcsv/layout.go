@@ -20,10 +20,11 @@ const (
 	opensAtColumn  = "opensat"
 	timeZoneColumn = "timezone"
 	weightsColumn  = "siteweights"
+	windowsColumn  = "windows"
 )
 
 var (
-	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn, weightsColumn}
+	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn, weightsColumn, windowsColumn}
 
 	numberLikePattern  = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
 	splitNumberPattern = regexp.MustCompile(`^\d{1,3},0\d\d$`)
@@ -144,7 +145,7 @@ func (reader *tableReader) checkLayout(cells []string, rowText string) error {
 // checkIgnoredCells rejects what may be a misnamed opens_at or time_zone, since ignoring it would open the sale at another time.
 // It also rejects site_weights that a delimiter splits over two columns.
 func (reader *tableReader) checkIgnoredCells(cells []string) error {
-	lacksTime, lacksZone := !reader.hasColumn(opensAtColumn), !reader.hasColumn(timeZoneColumn) && reader.getCell(cells, opensAtColumn) != ""
+	lacksTime, lacksZone := !reader.hasColumn(opensAtColumn), !reader.hasColumn(timeZoneColumn) && reader.getCell(cells, opensAtColumn)+reader.getCell(cells, windowsColumn) != ""
 	for index, cell := range cells {
 		switch column := reader.columns[index]; {
 		case cell == "" || !isIgnored(column):

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/escrowd/escrowd/api"
 )
 
 const (
@@ -37,6 +39,7 @@ type Row struct {
 	Limit       int64
 	OpensAt     time.Time
 	SiteWeights map[string]int64
+	Windows     []api.Window
 }
 
 // Table is a valid file.
@@ -123,7 +126,8 @@ func (parser *rowParser) parseRow(cells []string, rowText string) (row Row, err 
 	row.Limit, limitErr = parser.options.parseLimit(parser.getCell(cells, limitColumn))
 	row.OpensAt, timeErr = parser.parseOpeningTime(parser.getCell(cells, opensAtColumn), parser.getCell(cells, timeZoneColumn))
 	row.SiteWeights, weightsErr = ParseSiteWeights("site_weights", parser.getCell(cells, weightsColumn))
-	return row, cmp.Or(parser.checkIgnoredCells(cells), checkName(row.Name), limitErr, timeErr, weightsErr)
+	windowsErr := parser.addWindows(&row, cells)
+	return row, cmp.Or(parser.checkIgnoredCells(cells), checkName(row.Name), limitErr, timeErr, weightsErr, windowsErr)
 }
 
 func (parser *rowParser) parseOpeningTime(text, zoneName string) (opensAt time.Time, err error) {

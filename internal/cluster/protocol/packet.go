@@ -352,8 +352,8 @@ type Floor struct {
 	HasOrigin bool
 	// Sites holds the sites whose brokers have contributed. RequiredSites holds those that the origin has given an overdraft.
 	Sites, RequiredSites SiteSet
-	// ClosedUntilMillis is the Unix time from which the origin sells the pool, if HasOrigin is set.
-	ClosedUntilMillis int64
+	// Sale is the origin's, if HasOrigin is set.
+	Sale SaleStatus
 }
 
 // SiteSet has one bit for each of the first 64 sites.

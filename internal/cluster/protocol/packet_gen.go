@@ -867,7 +867,11 @@ func (z *Floor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasOrigin)
 	o = msgp.AppendUint64(o, uint64(z.Sites))
 	o = msgp.AppendUint64(o, uint64(z.RequiredSites))
-	o = msgp.AppendInt64(o, z.ClosedUntilMillis)
+	o, err = z.Sale.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Sale")
+		return
+	}
 	return
 }
 
@@ -920,9 +924,9 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ClosedUntilMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		bts, err = z.Sale.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ClosedUntilMillis")
+			err = msgp.WrapError(err, "Sale")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -942,7 +946,7 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Floor) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Sale.Msgsize()
 	return
 }
 

@@ -32,6 +32,7 @@ var operationProperties = [1 << 8]OperationProperties{
 	OperationIncreaseLimit: {Executor: ExecutorOrigin},
 	OperationOpenPool:      {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationPlacePool:     {Executor: ExecutorQueriedShard, RequiresQuery: true},
+	OperationSchedulePool:  {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationClosePool:     {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationReadPools:     {Executor: ExecutorQueriedShard, RequiresQuery: true},
 	OperationReadChanges:   {Executor: ExecutorQueriedShard, RequiresQuery: true},

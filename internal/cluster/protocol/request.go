@@ -40,6 +40,7 @@ const (
 	OperationOpenPool      Operation = 20 // Pool, Query.Shard, Query.SaleCallID
 	OperationClosePool     Operation = 21 // Pool, Query.Shard, Query.SaleCallID
 	OperationPlacePool     Operation = 22 // Pool, Query.Shard, Query.SaleCallID, Query.SiteWeights (empty for automatic placement)
+	OperationSchedulePool  Operation = 23 // Pool, Query.Shard, Query.SaleCallID, Query.Windows
 	OperationReadEvents    Operation = 30 // Query.Shard, Query.Position, Query.PageSize; executed by the shard's node
 	OperationVerifyRaise   Operation = 31 // ID, Pool, Query.Claim of an unverified Event; executed by the origin's node
 	OperationReadChanges   Operation = 35 // Query.Shard, Query.Since
@@ -115,6 +116,7 @@ type Query struct {
 	// SaleCallID is scoped to the pool.
 	SaleCallID    string
 	OpensAtMillis int64
+	Windows       []Window
 	// SumsAllSites makes OperationReadSite return the changes of the cluster's totals, and not those of the site's.
 	SumsAllSites bool
 	// Position is 0, EndPosition, or a position in the shard's event feed.

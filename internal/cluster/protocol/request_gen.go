@@ -1105,8 +1105,8 @@ func (z *PoolCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -1127,6 +1127,14 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.PageSize)
 	o = msgp.AppendString(o, z.SaleCallID)
 	o = msgp.AppendInt64(o, z.OpensAtMillis)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Windows)))
+	for za0003 := range z.Windows {
+		o, err = z.Windows[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Windows", za0003)
+			return
+		}
+	}
 	o = msgp.AppendBool(o, z.SumsAllSites)
 	o = msgp.AppendUint64(o, z.Position)
 	o = msgp.AppendString(o, z.DeletionKey)
@@ -1315,6 +1323,31 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Windows")
+			return
+		}
+		if zb0006 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Windows) >= int(zb0006) {
+			z.Windows = (z.Windows)[:zb0006]
+		} else {
+			z.Windows = make([]Window, zb0006)
+		}
+		for za0003 := range z.Windows {
+			bts, err = z.Windows[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Windows", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.SumsAllSites, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SumsAllSites")
@@ -1403,7 +1436,11 @@ func (z *Query) Msgsize() (s int) {
 	for za0001 := range z.Pools {
 		s += msgp.StringPrefixSize + len(z.Pools[za0001])
 	}
-	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID) + msgp.StringPrefixSize + len(z.Prefix) + msgp.IntSize + msgp.StringPrefixSize + len(z.SaleCallID) + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.DeletionKey)
+	s += msgp.StringPrefixSize + len(z.Cursor) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.AuditID) + msgp.StringPrefixSize + len(z.Prefix) + msgp.IntSize + msgp.StringPrefixSize + len(z.SaleCallID) + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Windows {
+		s += z.Windows[za0003].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.DeletionKey)
 	if z.Recovery == nil {
 		s += msgp.NilSize
 	} else {

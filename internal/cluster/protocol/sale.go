@@ -3,14 +3,13 @@ package protocol
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 //go:generate go tool msgp -file sale.go -io=false -tests=false
-//msgp:vartuple Sale SaleCall SaleStatus
+//msgp:vartuple Sale SaleCall SaleStatus Window
 //msgp:replace topology.ShardID with:uint32
 //msgp:limit arrays:1048576
 
@@ -33,7 +32,7 @@ type Sale struct {
 	RefusedIDHashes [][16]byte
 }
 
-// SaleCall is an open, close or placement call. Its stamp is TimeMillis and Shard.
+// SaleCall is an open, close, schedule or placement call. Its stamp is TimeMillis and Shard.
 type SaleCall struct {
 	IDHash [16]byte
 	// TimeMillis is the wall clock of Shard, or later if Shard knew of a later call.
@@ -47,6 +46,15 @@ type SaleCall struct {
 	SiteWeights []int64
 	// ID is kept only while the call decides when the pool is open, for its event.
 	ID string
+	// IsSchedule marks a call that opens the pool only in its Windows.
+	IsSchedule bool
+	Windows    []Window
+}
+
+// Window is an interval of Unix time in which Channel, or every channel if that is "", can buy. A time of 0 is unbounded.
+type Window struct {
+	Channel                       string
+	OpensAtMillis, ClosesAtMillis int64
 }
 
 // MakeSaleCall returns the parameters of a request, without an id or a stamp.
@@ -55,12 +63,16 @@ func MakeSaleCall(request *Request) SaleCall {
 	for len(weights) > 0 && weights[len(weights)-1] == 0 { // A repeat must be equal after a site is added.
 		weights = weights[:len(weights)-1]
 	}
-	return SaleCall{IsOpen: request.Operation == OperationOpenPool, IsPlacement: request.Operation == OperationPlacePool, SiteWeights: slices.Clone(weights)}
+	return SaleCall{
+		IsOpen: request.Operation == OperationOpenPool, IsPlacement: request.Operation == OperationPlacePool, SiteWeights: slices.Clone(weights),
+		IsSchedule: request.Operation == OperationSchedulePool, Windows: request.Query.Windows,
+	}
 }
 
 // HasSameParameters ignores the ids and the stamps.
 func (call *SaleCall) HasSameParameters(other SaleCall) bool {
-	return call.IsOpen == other.IsOpen && call.IsPlacement == other.IsPlacement && slices.Equal(call.SiteWeights, other.SiteWeights)
+	return call.IsOpen == other.IsOpen && call.IsPlacement == other.IsPlacement && slices.Equal(call.SiteWeights, other.SiteWeights) &&
+		call.IsSchedule == other.IsSchedule && slices.Equal(call.Windows, other.Windows)
 }
 
 // CompareSaleCalls orders calls by their stamps.
@@ -128,14 +140,6 @@ func (sale *Sale) findLastCall(isPlacement bool) *SaleCall {
 	return nil
 }
 
-// GetClosedUntilMillis returns the Unix time from which the pool is open.
-func (status SaleStatus) GetClosedUntilMillis() int64 {
-	if status.LastCall != nil && !status.LastCall.IsOpen {
-		return math.MaxInt64
-	}
-	return status.OpensAtMillis
-}
-
 // HasSameCause reports whether both statuses come from one call, whatever its stamps, or from one opens_at.
 func (status SaleStatus) HasSameCause(other SaleStatus) bool {
 	if status.LastCall == nil || other.LastCall == nil {
@@ -147,7 +151,7 @@ func (status SaleStatus) HasSameCause(other SaleStatus) bool {
 // GetEventType returns the type of the event that puts the status in force after the creation.
 func (status SaleStatus) GetEventType() EventType {
 	switch {
-	case status.LastCall == nil:
+	case status.LastCall == nil || status.LastCall.IsSchedule:
 		return EventScheduled
 	case status.LastCall.IsOpen:
 		return EventOpened
@@ -168,7 +172,7 @@ func (status SaleStatus) Merge(other SaleStatus) SaleStatus {
 	}
 }
 
-// IsSaleCall reports whether the operation opens, closes or places a pool.
+// IsSaleCall reports whether the operation opens, closes, schedules or places a pool.
 func (operation Operation) IsSaleCall() bool {
-	return operation == OperationOpenPool || operation == OperationClosePool || operation == OperationPlacePool
+	return operation == OperationOpenPool || operation == OperationClosePool || operation == OperationPlacePool || operation == OperationSchedulePool
 }

@@ -125,8 +125,8 @@ func (z *Sale) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SaleCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBytes(o, (z.IDHash)[:])
 	o = msgp.AppendInt64(o, z.TimeMillis)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
@@ -138,6 +138,15 @@ func (z *SaleCall) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.SiteWeights[za0002])
 	}
 	o = msgp.AppendString(o, z.ID)
+	o = msgp.AppendBool(o, z.IsSchedule)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Windows)))
+	for za0003 := range z.Windows {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Windows[za0003].Channel)
+		o = msgp.AppendInt64(o, z.Windows[za0003].OpensAtMillis)
+		o = msgp.AppendInt64(o, z.Windows[za0003].ClosesAtMillis)
+	}
 	return
 }
 
@@ -235,6 +244,73 @@ func (z *SaleCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSchedule, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSchedule")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Windows")
+			return
+		}
+		if zb0004 > z9f1b02cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Windows) >= int(zb0004) {
+			z.Windows = (z.Windows)[:zb0004]
+		} else {
+			z.Windows = make([]Window, zb0004)
+		}
+		for za0003 := range z.Windows {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Windows", za0003)
+				return
+			}
+			for zb0005 > 0 {
+				z.Windows[za0003].Channel, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Windows", za0003, "Channel")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Windows[za0003].OpensAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Windows", za0003, "OpensAtMillis")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Windows[za0003].ClosesAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Windows", za0003, "ClosesAtMillis")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -249,7 +325,10 @@ func (z *SaleCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SaleCall) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.ID)
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.SiteWeights) * (msgp.Int64Size)) + msgp.StringPrefixSize + len(z.ID) + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Windows {
+		s += 1 + msgp.StringPrefixSize + len(z.Windows[za0003].Channel) + msgp.Int64Size + msgp.Int64Size
+	}
 	return
 }
 
@@ -327,5 +406,67 @@ func (z *SaleStatus) Msgsize() (s int) {
 	} else {
 		s += z.LastCall.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Window) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Channel)
+	o = msgp.AppendInt64(o, z.OpensAtMillis)
+	o = msgp.AppendInt64(o, z.ClosesAtMillis)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Channel, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Channel")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OpensAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OpensAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClosesAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClosesAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Window) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Channel) + msgp.Int64Size + msgp.Int64Size
 	return
 }

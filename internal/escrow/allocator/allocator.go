@@ -115,6 +115,7 @@ func (allocator *Allocator) Advance(now Time) error {
 	allocator.setTime(now)
 	allocator.advanceRegistration()
 	if allocator.IsServing() {
+		allocator.decider.closeDueWindows()
 		allocator.settler.advanceScans()
 		allocator.loader.resumeCalls(allocator.dispatch)
 		allocator.expiries.expireHolds()

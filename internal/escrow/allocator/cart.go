@@ -67,7 +67,7 @@ func (decider *decider) acquireCart(current *call) {
 	for _, item := range items {
 		item.pool.rights.RecordAttempt(now)
 	}
-	if index := slices.IndexFunc(items, func(item cartItem) bool { return decider.isClosed(item.pool) }); index >= 0 {
+	if index := slices.IndexFunc(items, func(item cartItem) bool { return decider.isClosed(item.pool, current.request.Channel) }); index >= 0 {
 		decider.rejectAsClosed(items[index].pool, current)
 		return
 	}

@@ -1,15 +1,40 @@
 package allocator
 
 import (
+	"slices"
+	"time"
+
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-func (decider *decider) isClosed(pool *pool) bool {
+func (pool *pool) getSaleStatus() protocol.SaleStatus {
 	if pool.rights.Account == nil {
-		return decider.now.WallMillis < pool.originClosedUntilMillis
+		return pool.originSale
 	}
-	return decider.now.WallMillis < pool.rights.Account.GetClosedUntilMillis()
+	return pool.rights.Account.GetSale().GetStatus()
+}
+
+func (decider *decider) isClosed(pool *pool, channel string) bool {
+	return !pool.getSaleStatus().IsOpen(channel, decider.now.WallMillis)
+}
+
+// watchClosing must follow the addition of a waiter.
+func (decider *decider) watchClosing(pool *pool) {
+	if closesAtMillis, found := pool.getSaleStatus().FindNextClosing(decider.now.WallMillis); found {
+		decider.closings.Set(pool.name, time.Duration(closesAtMillis))
+	}
+}
+
+// closeDueWindows must precede every step that can grant a waiter, so that none is granted after its window.
+func (decider *decider) closeDueWindows() {
+	for {
+		name, isDue := decider.closings.PopDue(time.Duration(decider.now.WallMillis))
+		if !isDue {
+			return
+		}
+		decider.rejectWaitersIfClosed(decider.pools.touchPool(name))
+	}
 }
 
 // rejectAsClosed saves nothing. The routing hints let clients spread their ids before the opening.
@@ -23,12 +48,18 @@ func (decider *decider) rejectWaitersIfClosed(pool *pool) {
 	if failpoint.IsEnabled("waiter_outlives_close") {
 		return
 	}
-	if !decider.isClosed(pool) {
+	if len(pool.waiters) == 0 {
+		return
+	}
+	isExcluded := func(waiter *waiter) bool {
+		return waiter.request.Operation == protocol.OperationGrant && decider.isClosed(pool, waiter.request.Channel)
+	}
+	if decider.watchClosing(pool); !slices.ContainsFunc(pool.waiters, isExcluded) {
 		return
 	}
 	pool.dropCompletedWaiters()
 	for _, waiter := range pool.waiters {
-		if waiter.request.Operation == protocol.OperationGrant {
+		if isExcluded(waiter) {
 			decider.rejectAsClosed(pool, waiter.call)
 		}
 	}

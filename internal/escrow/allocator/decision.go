@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/base/pathname"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -13,6 +14,8 @@ type decider struct {
 	*leader
 	lifecycle *poolLifecycle
 	holdLimit int
+	// closings has the next end of a window of each pool with waiters. Its unit is Unix milliseconds.
+	closings deadline.Queue[string]
 }
 
 // executeDecision gives a grant or adjustment id its one outcome, or replays it.
@@ -51,7 +54,7 @@ func (decider *decider) executeDecision(current *call) {
 	default:
 		if request.Operation == protocol.OperationGrant {
 			pool.rights.RecordAttempt(decider.now.Monotonic)
-			if decider.isClosed(pool) {
+			if decider.isClosed(pool, request.Channel) {
 				decider.rejectAsClosed(pool, current)
 				return
 			}

@@ -14,6 +14,7 @@ func (allocator *Allocator) Execute(now Time, caller Caller, request *protocol.R
 		allocator.Network.Respond(allocator.shard, caller, &protocol.Response{Code: protocol.CodeOverloaded})
 		return
 	}
+	allocator.decider.closeDueWindows()
 	allocator.expiries.expireLateHolds()
 	current := &call{caller: caller, request: *request, arrivedAt: now.Monotonic}
 	if !allocator.loader.deferCall(request.ID, current) {
@@ -40,7 +41,7 @@ func (allocator *Allocator) dispatch(current *call) {
 		if pool, needsAllUnits := allocator.lifecycle.executeDelete(current); needsAllUnits {
 			allocator.decider.acquireUnits(pool, current)
 		}
-	case protocol.OperationOpenPool, protocol.OperationClosePool, protocol.OperationPlacePool:
+	case protocol.OperationOpenPool, protocol.OperationClosePool, protocol.OperationPlacePool, protocol.OperationSchedulePool:
 		allocator.sales.executeSaleCall(current)
 	case protocol.OperationReadPools:
 		allocator.reporter.executeReadPools(current)
@@ -63,6 +64,7 @@ func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 		!allocator.checkIncarnation(envelope) || allocator.GetPhase().IsInheriting() {
 		return
 	}
+	allocator.decider.closeDueWindows()
 	from, term, monotonic := envelope.From, envelope.Term, now.Monotonic
 	for index := range envelope.Transfers {
 		if allocator.handleTransfer(from, &envelope.Transfers[index]); !allocator.IsServing() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/broker"
 	"github.com/escrowd/escrowd/internal/escrow/proof"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
@@ -32,10 +33,10 @@ type pool struct {
 	deleters []*call
 
 	// These matter only while the shard has no account for the pool.
-	isKnownToExist          bool
-	originClosedUntilMillis int64
-	isUnknownAtBroker       bool
-	queryTimer              retry.Timer
+	isKnownToExist    bool
+	originSale        protocol.SaleStatus
+	isUnknownAtBroker bool
+	queryTimer        retry.Timer
 	// tombstone is nil until this leader has started to spread a deletion.
 	tombstone *broadcast
 	// decreasePoll is the origin's latest one, or nil.

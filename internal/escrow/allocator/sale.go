@@ -53,8 +53,7 @@ func (controller *saleController) executeSaleCall(current *call) {
 	case found:
 		current.isReplay = true
 		account.StartSaleAnnouncement()
-	case sale != nil && len(sale.Calls) >= protocol.MaxSaleCalls && (requested.IsOpen || controller.decider.isClosed(pool)),
-		sale != nil && len(sale.Calls) >= protocol.MaxCallsBeforePlacement && requested.IsPlacement:
+	case !sale.HasRoomFor(&requested):
 		controller.calls.completeWithCode(current, protocol.CodeTooManySaleCalls)
 		return
 	default:
@@ -158,7 +157,7 @@ func (controller *saleController) observeFloor(pool *pool, floor protocol.Floor)
 		return
 	}
 	if pool.rights.Account == nil && floor.HasOrigin {
-		pool.originClosedUntilMillis = floor.ClosedUntilMillis
+		pool.originSale = floor.Sale
 		controller.decider.rejectWaitersIfClosed(pool)
 	}
 }

@@ -39,6 +39,7 @@ func (waiter *waiter) getUnits() int64 {
 func (decider *decider) addWaiter(pool *pool, parked *call, itemIndex int) *waiter {
 	added := &waiter{call: parked, itemIndex: itemIndex, claim: claim{rank: decider.tree.TakeRank(decider.now.Monotonic, decider.now.WallMillis)}}
 	pool.waiters = append(pool.waiters, added)
+	decider.watchClosing(pool)
 	return added
 }
 

@@ -66,11 +66,6 @@ func (pool *Pool) GetSaleForPeer(peer topology.ShardID) *protocol.Sale {
 	return pool.saleRow.sale
 }
 
-// GetClosedUntilMillis returns the Unix time from which this shard sells the pool.
-func (pool *Pool) GetClosedUntilMillis() int64 {
-	return pool.GetSale().GetStatus().GetClosedUntilMillis()
-}
-
 // IsAnnouncingSale reports whether this shard must tell the others of its Sale.
 func (pool *Pool) IsAnnouncingSale() bool { return pool != nil && pool.saleRow.isAnnouncing }
 

@@ -26,18 +26,19 @@ import (
 func GetOperationName(operation protocol.Operation) string { return operationNames[operation] }
 
 var operationNames = [...]string{
-	protocol.OperationGrant:      "grant",
-	protocol.OperationGetGrant:   "get_grant",
-	protocol.OperationConfirm:    "confirm",
-	protocol.OperationRelease:    "release",
-	protocol.OperationCancel:     "cancel",
-	protocol.OperationExtend:     "extend",
-	protocol.OperationAdjust:     "adjust",
-	protocol.OperationCreatePool: "create_pool",
-	protocol.OperationDeletePool: "delete_pool",
-	protocol.OperationOpenPool:   "open_pool",
-	protocol.OperationClosePool:  "close_pool",
-	protocol.OperationPlacePool:  "place_pool",
+	protocol.OperationGrant:        "grant",
+	protocol.OperationGetGrant:     "get_grant",
+	protocol.OperationConfirm:      "confirm",
+	protocol.OperationRelease:      "release",
+	protocol.OperationCancel:       "cancel",
+	protocol.OperationExtend:       "extend",
+	protocol.OperationAdjust:       "adjust",
+	protocol.OperationCreatePool:   "create_pool",
+	protocol.OperationDeletePool:   "delete_pool",
+	protocol.OperationOpenPool:     "open_pool",
+	protocol.OperationClosePool:    "close_pool",
+	protocol.OperationPlacePool:    "place_pool",
+	protocol.OperationSchedulePool: "schedule_pool",
 }
 
 // metrics holds a server's Prometheus series. No label value comes from a request. Series on the hot

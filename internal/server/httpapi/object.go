@@ -34,6 +34,9 @@ const (
 	fieldSiteWeights
 	fieldOpensAt
 	fieldReference
+	fieldChannel
+	fieldClosesAt
+	fieldWindows
 	fieldTimeout
 	fieldIDCount
 	fieldItems
@@ -45,7 +48,7 @@ const (
 
 var fieldNames = [fieldCount]string{
 	"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "opens_at",
-	"reference", "timeout_ms",
+	"reference", "channel", "closes_at", "windows", "timeout_ms",
 	"count", "items", "if_state", "response", "durability",
 }
 

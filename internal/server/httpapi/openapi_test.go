@@ -18,6 +18,7 @@ import (
 )
 
 var exampleBodies = map[string]string{
+	"schedulePool":    `{"id":"a","windows":[{"channel":"fans","closes_at":"2027-03-01T10:00:00Z"},{"opens_at":"2027-03-02T10:00:00+01:00"}]}`,
 	"grant":           `{"id":"a","pool":"show","quantity":2,"ttl_ms":1000}`,
 	"makeIds":         `{"pool":"show","count":2}`,
 	"release":         `{"id":"r","quantity":1}`,

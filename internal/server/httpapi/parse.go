@@ -76,7 +76,7 @@ func parseGrant(body *object, idempotencyKey []byte) protocol.Request {
 	} else {
 		request.Pool, request.Quantity = body.takeItem()
 	}
-	request.Reference = body.takeReference()
+	request.Reference, request.Channel = body.takeReference(), body.takeChannel()
 	if body.hasField(fieldTTL) {
 		request.TTLMillis = body.takeInteger(fieldTTL, 1, maxTTLMillis)
 	}
@@ -166,9 +166,7 @@ func parsePoolCreation(body *object, pool string, cluster *topology.Cluster) pro
 		Quantity:  body.takeInteger(fieldLimit, 0, protocol.MaxUnits),
 		Query:     &protocol.Query{},
 	}
-	if body.hasField(fieldOpensAt) {
-		request.Query.OpensAtMillis = body.takeOpeningTime()
-	}
+	request.Query.OpensAtMillis = body.takeTime(fieldOpensAt)
 	request.Query.SiteWeights = body.takeSiteWeights(cluster, false)
 	return request
 }

@@ -93,8 +93,8 @@ var refusals = [...]refusal{
 	protocol.CodeReservedPoolName: {problemInvalidRequest, true, "must not end in a slash or a backslash and one of " +
 		strings.Join(pathname.PoolRouteSegments, ", ") + ", because a proxy that decodes the path would address another pool"},
 	protocol.CodePoolClosed: {newProblem(http.StatusLocked, "pool_closed", ""), true, "is closed; the same id can be granted once it opens"},
-	protocol.CodeTooManySaleCalls: {problemInvalidRequest, true, fmt.Sprintf("has reached its limit of %d open and close calls, or of %d calls before a placement",
-		protocol.MaxSaleCalls, protocol.MaxCallsBeforePlacement)},
+	protocol.CodeTooManySaleCalls: {problemInvalidRequest, true, fmt.Sprintf("has reached its limit of %d open and close calls, of %d calls before a placement or a schedule, or of %d windows",
+		protocol.MaxSaleCalls, protocol.MaxCallsBeforePlacement, protocol.MaxPoolWindows)},
 	protocol.CodeSingleSite: {problemInvalidRequest, false, "has durability=remote, but the cluster has only one site"},
 	protocol.CodeCopyUnreachable: {newUnavailableProblem("copy_unreachable"), false,
 		"is decided, but no other site has synced the result; a repeat without durability=remote returns it"},
@@ -107,10 +107,11 @@ var refusals = [...]refusal{
 }
 
 var pendingChangeDetails = map[protocol.Operation]string{
-	protocol.OperationDeletePool: "pool=%s is deleted, but pending_sites=%s may still sell it; the deletion finishes by itself once they are reachable",
-	protocol.OperationClosePool:  "the close of pool=%s is saved, but pending_sites=%s may still sell it; they apply it once they are reachable",
-	protocol.OperationPlacePool:  "the placement of pool=%s is saved, but no units move to or from pending_sites=%s until they are reachable",
-	protocol.OperationOpenPool:   "the opening of pool=%s is saved, but pending_sites=%s may not sell it yet; they apply it once they are reachable",
+	protocol.OperationDeletePool:   "pool=%s is deleted, but pending_sites=%s may still sell it; the deletion finishes by itself once they are reachable",
+	protocol.OperationClosePool:    "the close of pool=%s is saved, but pending_sites=%s may still sell it; they apply it once they are reachable",
+	protocol.OperationPlacePool:    "the placement of pool=%s is saved, but no units move to or from pending_sites=%s until they are reachable",
+	protocol.OperationSchedulePool: "the schedule of pool=%s is saved, but pending_sites=%s may follow an earlier one until they are reachable",
+	protocol.OperationOpenPool:     "the opening of pool=%s is saved, but pending_sites=%s may not sell it yet; they apply it once they are reachable",
 }
 
 func appendPendingChange(output []byte, request *protocol.Request, pendingSites []string) []byte {

@@ -83,7 +83,7 @@ func appendResponse(output []byte, request *protocol.Request, response *protocol
 		output = appendString(append(output, `{"name":`...), request.Pool)
 		output = appendInteger(output, `,"limit":`, request.Quantity)
 		output = appendOpeningTime(output, request.Query.OpensAtMillis)
-	case protocol.OperationOpenPool, protocol.OperationClosePool, protocol.OperationPlacePool:
+	case protocol.OperationOpenPool, protocol.OperationClosePool, protocol.OperationPlacePool, protocol.OperationSchedulePool:
 		output = appendSaleResult(output, request)
 	case protocol.OperationDeletePool:
 		return output
@@ -148,6 +148,9 @@ func appendPoolStatus(output []byte, pool *poolview.PoolStatus) []byte {
 	output = appendInteger(output, `,"held":`, pool.Held)
 	output = appendInteger(output, `,"available":`, pool.Available)
 	output = appendOpeningTime(strconv.AppendBool(append(output, `,"open":`...), !pool.IsClosed), pool.OpensAtMillis)
+	if windows := pool.Sale.GetWindows(); len(windows) > 0 {
+		output = appendWindows(output, windows)
+	}
 	return append(strconv.AppendBool(append(output, `,"complete":`...), pool.Complete), '}')
 }
 

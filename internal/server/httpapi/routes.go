@@ -62,6 +62,7 @@ var routes = compileRoutes([]Route{
 	{Method: http.MethodPost, Pattern: "/v1/pools/{pool}/open", Role: credentials.RoleAdmin, handle: makeSaleHandler(protocol.OperationOpenPool, "pool opening"), HasBody: true},
 	{Method: http.MethodPost, Pattern: "/v1/pools/{pool}/close", Role: credentials.RoleAdmin, handle: makeSaleHandler(protocol.OperationClosePool, "pool closing"), HasBody: true},
 	{Method: http.MethodPut, Pattern: "/v1/pools/{pool}/placement", Role: credentials.RoleAdmin, handle: (*Server).handlePlacement, HasBody: true},
+	{Method: http.MethodPut, Pattern: "/v1/pools/{pool}/schedule", Role: credentials.RoleAdmin, handle: (*Server).handleSchedule, HasBody: true},
 	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}/audit", Role: credentials.RoleRead, handle: (*Server).handleAudit},
 	{Method: http.MethodGet, Pattern: eventsPath, Role: credentials.RoleRead, handle: (*Server).handleEvents, QueryNames: []string{"site", "cursor", "limit", "wait_ms"}, isLargeRead: true},
 	{Method: http.MethodGet, Pattern: "/v1/audits", Role: credentials.RoleRead, handle: (*Server).handleAuditPage, QueryNames: []string{"prefix", "cursor", "limit"}},

@@ -13,12 +13,15 @@ import (
 // saleFailoverTimeout is the time after which an open, close or placement call tries no further shard.
 const saleFailoverTimeout = 2 * time.Second
 
-// takeOpeningTime returns Unix milliseconds, rounded up so that nothing is sold early.
-func (object *object) takeOpeningTime() int64 {
-	text := object.takeText(fieldOpensAt)
+// takeTime returns 0 for an absent member, or else Unix milliseconds, rounded up so that nothing is sold early.
+func (object *object) takeTime(name field) int64 {
+	if !object.hasField(name) {
+		return 0
+	}
+	text := object.takeText(name)
 	opensAt, err := time.Parse(time.RFC3339, strings.ToUpper(string(text)))
 	if opensAt = opensAt.Add(time.Millisecond - 1).UTC(); err != nil || opensAt.UnixMilli() <= 0 || opensAt.Year() > 9999 {
-		object.fail("opens_at=%q must be an RFC 3339 time after 1970 with an offset, such as 2027-03-01T10:00:00+01:00", formatExcerpt(text))
+		object.fail("%s=%q must be an RFC 3339 time after 1970 with an offset, such as 2027-03-01T10:00:00+01:00", fieldNames[name], formatExcerpt(text))
 	}
 	return opensAt.UnixMilli()
 }
@@ -42,7 +45,8 @@ func makeSaleHandler(operation protocol.Operation, logMessage string) func(*Serv
 func (server *Server) executeSaleCall(request protocol.Request) *protocol.Response {
 	startedAt, responses := time.Now(), make([]protocol.Response, 1)
 	for _, shard := range listSaleShards(server.backend.GetCluster(), request.Pool, server.backend.GetNodeID().GetSiteIndex()) {
-		request.Query = &protocol.Query{Shard: shard, SaleCallID: request.Query.SaleCallID, SiteWeights: request.Query.SiteWeights}
+		request.Query = new(*request.Query)
+		request.Query.Shard = shard
 		server.backend.Execute([]protocol.Request{request}, responses)
 		if responses[0].Code != protocol.CodeHomeUnreachable || time.Since(startedAt) > saleFailoverTimeout {
 			break
@@ -65,6 +69,9 @@ func listSaleShards(cluster *topology.Cluster, pool string, ownSiteIndex int) []
 func appendSaleResult(output []byte, request *protocol.Request) []byte {
 	output = appendString(append(output, `{"id":`...), request.Query.SaleCallID)
 	output = appendString(append(output, `,"pool":`...), request.Pool)
+	if request.Operation == protocol.OperationSchedulePool {
+		return appendWindows(output, request.Query.Windows)
+	}
 	if request.Operation == protocol.OperationPlacePool {
 		return output
 	}

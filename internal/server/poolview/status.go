@@ -26,6 +26,7 @@ type PoolStatus struct {
 	IsClosed bool
 	// OpensAtMillis is 0 once a call has opened or closed the pool.
 	OpensAtMillis int64
+	Sale          protocol.SaleStatus
 	AttemptRate   float64
 }
 
@@ -125,6 +126,6 @@ func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool,
 	return PoolStatus{
 		Name: sum.Pool, Limit: limit, Allocated: allocated, Held: min(sum.Held, allocated), Available: available, Complete: complete,
 		Quarantined: max(quarantined, 0), UnverifiedExcess: max(sum.Allocated-allocated, 0), AttemptRate: float64(sum.AttemptRate),
-		IsClosed: nowMillis < sum.Sale.GetClosedUntilMillis(), OpensAtMillis: sum.Sale.OpensAtMillis,
+		IsClosed: !sum.Sale.IsOpen("", nowMillis), Sale: sum.Sale, OpensAtMillis: sum.Sale.OpensAtMillis,
 	}
 }

@@ -55,6 +55,7 @@ var (
 		"grant": {"id", "pool", "quantity", "ttl_ms"}, "release": {"grant_id", "id", "pool", "quantity"}, "confirm": {"grant_id"}, "get": {"grant_id"},
 		"cancel": {"grant_id", "if_state"}, "extend": {"grant_id", "id", "ttl_ms"},
 		"/v1/grants/{id}/cancel": {"if_state"}, "/v1/grants/{id}/extensions": {"id", "ttl_ms"}, "/v1/pools/{pool}/placement": {"id"},
+		"/v1/pools/{pool}/schedule": {"id", "windows"},
 	}
 	randomIDPattern = regexp.MustCompile(`"@fra/[01]:[A-Z2-7]{26}"`)
 )

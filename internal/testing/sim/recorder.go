@@ -23,8 +23,8 @@ var operationNames = map[protocol.Operation]string{
 	protocol.OperationGrant: "grant", protocol.OperationGetGrant: "read", protocol.OperationConfirm: "confirm",
 	protocol.OperationRelease: "release", protocol.OperationCancel: "cancel", protocol.OperationAdjust: "adjust",
 	protocol.OperationCreatePool: "create", protocol.OperationDeletePool: "delete", protocol.OperationOpenPool: "open", protocol.OperationClosePool: "close",
-	protocol.OperationPlacePool: "place",
-	protocol.OperationExtend:    "extend", protocol.OperationReadPools: "read_pools", protocol.OperationListGrants: "list_grants",
+	protocol.OperationPlacePool: "place", protocol.OperationSchedulePool: "schedule",
+	protocol.OperationExtend: "extend", protocol.OperationReadPools: "read_pools", protocol.OperationListGrants: "list_grants",
 	protocol.OperationReadEvents: "read_events", protocol.OperationVerifyRaise: "verify_raise", protocol.OperationReadChanges: "read_changes",
 	protocol.OperationRecoverShard: "recover_shard", protocol.OperationRecoverNode: "recover_node",
 }
@@ -48,7 +48,7 @@ var historyOperations = map[protocol.Operation]history.Operation{
 	protocol.OperationCancel: history.OperationCancel, protocol.OperationAdjust: history.OperationAdjust,
 	protocol.OperationExtend:     history.OperationExtend,
 	protocol.OperationCreatePool: history.OperationCreate, protocol.OperationDeletePool: history.OperationDelete,
-	protocol.OperationOpenPool: history.OperationOpen, protocol.OperationClosePool: history.OperationClose,
+	protocol.OperationOpenPool: history.OperationOpen, protocol.OperationClosePool: history.OperationClose, protocol.OperationSchedulePool: history.OperationSchedule,
 }
 
 var historyOutcomes = map[protocol.Outcome]history.Result{

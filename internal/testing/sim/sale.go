@@ -36,10 +36,13 @@ func (workload *workload) startSaleCalls() {
 	var sent []protocol.Request
 	workload.scheduleArrivals(drawLogUniform(random, 200*time.Millisecond, 3*time.Second), workload.endAt, func() {
 		request := makeSaleCall(drawElement(random, operations), workload.drawPool(), fmt.Sprint("sale-", len(sent)), 0)
+		if len(sent)%3 == 1 {
+			workload.convertToSchedule(&request)
+		}
 		if len(sent) > 0 && drawBool(random, 0.5) {
 			earlier := sent[len(sent)-drawLogUniform(random, 1, len(sent))]
 			if request.Pool, request.Query.SaleCallID = earlier.Pool, earlier.Query.SaleCallID; drawBool(random, 0.9) {
-				request.Operation = earlier.Operation
+				request.Operation, request.Query.Windows = earlier.Operation, earlier.Query.Windows
 			}
 		}
 		request.Query.Shard = drawElement(random, append(workload.simulator.listPoolShards(request.Pool), workload.simulator.cluster.GetOrigin(request.Pool)))
@@ -61,13 +64,14 @@ func (simulator *Simulator) listPoolShards(pool string) []topology.ShardID {
 
 // reopenPools checks that the shards agree on each pool's Sale, and then opens it for the final checks.
 func (simulator *Simulator) reopenPools() {
+	simulator.checkSchedules()
 	for _, pool := range simulator.listLivePools() {
 		origin := simulator.cluster.GetOrigin(pool)
 		simulator.pollUntil(fmt.Sprintf("the shards agree on whether pool=%q is open", pool), progressDelay, func() bool {
-			expected := simulator.committed.getShard(origin).ledger.GetPool(pool).GetClosedUntilMillis()
+			expected := simulator.committed.getShard(origin).ledger.GetPool(pool).GetSale().GetStatus()
 			return !slices.ContainsFunc(simulator.listPoolShards(pool), func(id topology.ShardID) bool {
 				account := simulator.committed.getShard(id).ledger.GetPool(pool)
-				return account.IsAnnouncingSale() || account.GetClosedUntilMillis() != expected
+				return account.IsAnnouncingSale() || !account.GetSale().GetStatus().HasSameCause(expected)
 			})
 		})
 		if simulator.committed.getShard(origin).ledger.GetPool(pool).GetSale() != nil {
@@ -76,9 +80,9 @@ func (simulator *Simulator) reopenPools() {
 	}
 }
 
-// addLabels gives a third of the grant requests a reference.
+// addLabels gives a third of the grant requests a reference and a channel.
 func (workload *workload) addLabels(request *protocol.Request) {
 	if request.Operation == protocol.OperationGrant && len(workload.claims)%3 == 0 {
-		request.Reference = fmt.Sprint("order-", len(workload.claims))
+		request.Reference, request.Channel = fmt.Sprint("order-", len(workload.claims)), presaleChannel
 	}
 }

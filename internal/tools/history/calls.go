@@ -8,17 +8,18 @@ import (
 )
 
 var allowedProblems = [...][]Result{
-	OperationGrant:   {ResultSoldOut, ResultCancelled, ResultIDConflict, ResultPoolNotFound},
-	OperationAdjust:  {ResultSoldOut, ResultCancelled, ResultIDConflict, ResultPoolNotFound, ResultLimitTooLarge},
-	OperationRead:    {ResultGrantNotFound, ResultPoolNotFound},
-	OperationConfirm: {ResultSoldOut, ResultCancelled, ResultExpired, ResultReleased, ResultIDConflict, ResultGrantNotFound, ResultPoolNotFound},
-	OperationRelease: {ResultSoldOut, ResultCancelled, ResultExpired, ResultReleaseExceedsGrant, ResultIDConflict, ResultGrantNotFound, ResultPoolNotFound},
-	OperationCancel:  {ResultIDConflict, ResultPoolNotFound},
-	OperationExtend:  {ResultSoldOut, ResultCancelled, ResultExpired, ResultReleased, ResultConfirmed, ResultIDConflict, ResultGrantNotFound, ResultPoolNotFound},
-	OperationCreate:  {ResultPoolExists, ResultPoolDeleted},
-	OperationOpen:    {ResultIDConflict, ResultPoolNotFound},
-	OperationClose:   {ResultIDConflict, ResultPoolNotFound},
-	OperationDelete:  {ResultPoolInUse, ResultPoolNotFound},
+	OperationGrant:    {ResultSoldOut, ResultCancelled, ResultIDConflict, ResultPoolNotFound},
+	OperationAdjust:   {ResultSoldOut, ResultCancelled, ResultIDConflict, ResultPoolNotFound, ResultLimitTooLarge},
+	OperationRead:     {ResultGrantNotFound, ResultPoolNotFound},
+	OperationConfirm:  {ResultSoldOut, ResultCancelled, ResultExpired, ResultReleased, ResultIDConflict, ResultGrantNotFound, ResultPoolNotFound},
+	OperationRelease:  {ResultSoldOut, ResultCancelled, ResultExpired, ResultReleaseExceedsGrant, ResultIDConflict, ResultGrantNotFound, ResultPoolNotFound},
+	OperationCancel:   {ResultIDConflict, ResultPoolNotFound},
+	OperationExtend:   {ResultSoldOut, ResultCancelled, ResultExpired, ResultReleased, ResultConfirmed, ResultIDConflict, ResultGrantNotFound, ResultPoolNotFound},
+	OperationCreate:   {ResultPoolExists, ResultPoolDeleted},
+	OperationOpen:     {ResultIDConflict, ResultPoolNotFound},
+	OperationClose:    {ResultIDConflict, ResultPoolNotFound},
+	OperationSchedule: {ResultIDConflict, ResultPoolNotFound},
+	OperationDelete:   {ResultPoolInUse, ResultPoolNotFound},
 }
 
 func isResultAllowed(call *Call) bool {

@@ -18,20 +18,21 @@ type Operation uint8
 
 // Operations. The comment lists the request fields of Call that each one uses.
 const (
-	OperationGrant   Operation = iota + 1 // ID, Pool, Quantity, TTL (0 for no hold)
-	OperationRead                         // ID
-	OperationConfirm                      // ID
-	OperationRelease                      // ID, ReleaseID (0 is the implicit id), Quantity (0 for all)
-	OperationCancel                       // ID, IfHeld
-	OperationExtend                       // ID, ReleaseID (the id of the extension), TTL
-	OperationAdjust                       // ID, Pool, Quantity (the signed delta)
-	OperationCreate                       // Pool, Quantity (the limit), OpensAt (0 for none)
-	OperationDelete                       // Pool, Force
-	OperationOpen                         // Pool, ReleaseID (the id of the call)
-	OperationClose                        // Pool, ReleaseID
+	OperationGrant    Operation = iota + 1 // ID, Pool, Quantity, TTL (0 for no hold)
+	OperationRead                          // ID
+	OperationConfirm                       // ID
+	OperationRelease                       // ID, ReleaseID (0 is the implicit id), Quantity (0 for all)
+	OperationCancel                        // ID, IfHeld
+	OperationExtend                        // ID, ReleaseID (the id of the extension), TTL
+	OperationAdjust                        // ID, Pool, Quantity (the signed delta)
+	OperationCreate                        // Pool, Quantity (the limit), OpensAt (0 for none)
+	OperationDelete                        // Pool, Force
+	OperationOpen                          // Pool, ReleaseID (the id of the call)
+	OperationClose                         // Pool, ReleaseID
+	OperationSchedule                      // Pool, ReleaseID
 )
 
-var operationNames = []string{"", "grant", "read", "confirm", "release", "cancel", "extend", "adjust", "create", "delete", "open", "close", "expire", "reserve"}
+var operationNames = []string{"", "grant", "read", "confirm", "release", "cancel", "extend", "adjust", "create", "delete", "open", "close", "schedule", "expire", "reserve"}
 
 func (operation Operation) String() string { return operationNames[operation] }
 

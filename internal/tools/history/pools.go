@@ -86,15 +86,11 @@ func (checker *poolChecker) checkLifecycle() {
 	}
 }
 
-func isSaleCall(call *Call) bool {
-	return call.Operation == OperationOpen || call.Operation == OperationClose
-}
-
 // checkRefusedSaleCall checks that no attempt with the id of refused succeeds, and returns the start of the first.
 func (checker *poolChecker) checkRefusedSaleCall(refused *Call) (firstStart time.Duration) {
 	firstStart = refused.Start
 	for _, call := range checker.pool.Lifecycle {
-		if !isSaleCall(&call) || call.ReleaseID != refused.ReleaseID {
+		if !call.isSaleCall() || call.ReleaseID != refused.ReleaseID {
 			continue
 		}
 		if firstStart = min(firstStart, call.Start); call.Result == ResultOK {
@@ -109,7 +105,7 @@ func (checker *poolChecker) checkExistence() {
 	for _, call := range slices.Concat(checker.pool.Absences, checker.pool.Lifecycle) {
 		start, end := checker.options.roundDown(call.Start), checker.options.roundUp(call.End)
 		mayBeDeleted := end > checker.deleteSentAt
-		if call.Result == ResultPoolNotFound && !mayBeDeleted && isSaleCall(&call) {
+		if call.Result == ResultPoolNotFound && !mayBeDeleted && call.isSaleCall() {
 			if firstStart := checker.checkRefusedSaleCall(&call); call.Replayed {
 				start = checker.options.roundDown(firstStart)
 			}

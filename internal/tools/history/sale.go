@@ -18,7 +18,7 @@ func (options *Options) makeInterval(start, end time.Duration) Interval {
 }
 
 func (call *Call) isSaleCall() bool {
-	return call.Operation == OperationOpen || call.Operation == OperationClose
+	return call.Operation == OperationOpen || call.Operation == OperationClose || call.Operation == OperationSchedule
 }
 
 func (evidence *SaleEvidence) merge(other SaleEvidence) {
@@ -71,11 +71,11 @@ func (checker *poolChecker) checkSale() {
 			}
 		}
 	}
-	// findEnd returns when a call of operation was first sent that had not succeeded by start.
+	// findEnd returns when a call of operation, or a schedule, was first sent that had not succeeded by start.
 	findEnd := func(operation Operation, start Tick) Tick {
 		end := lastTick
 		for _, call := range checker.pool.Lifecycle {
-			if span := spans[call.ReleaseID]; call.Operation == operation && span.End > start {
+			if span := spans[call.ReleaseID]; (call.Operation == operation || call.Operation == OperationSchedule) && span.End > start {
 				end = min(end, span.Start)
 			}
 		}
