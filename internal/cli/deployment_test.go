@@ -106,7 +106,8 @@ func TestOperatorEditsAnInitializedCluster(t *testing.T) {
 	secret := []byte(strings.TrimSpace(checkCommandLine(t, "token issue shop --role sell", false, "escrowd_")))
 	checkCommandLine(t, "token issue shop", true, "exists already")
 	checkCommandLine(t, "token list", false, "shop")
-	if role, _ := openNodeCredentials(t, "fra-6").Authenticate(secret); role != credentials.RoleSell {
+	token, _ := openNodeCredentials(t, "fra-6").Authenticate(secret)
+	if role := token.Role; role != credentials.RoleSell {
 		t.Errorf("role=%s, expected sell", role)
 	}
 	checkCommandLine(t, "token revoke shop", false, "")

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,10 @@ func newTokenCommand() *cobra.Command {
 func newTokenIssueCommand() *cobra.Command {
 	command := &cobra.Command{Use: "issue NAME", Short: "Add a token and print it; only its hash is stored", Args: cobra.ExactArgs(1)}
 	roleName := command.Flags().String("role", credentials.RoleRead.String(), "read, sell or admin")
+	var scope credentials.Scope
+	command.Flags().Func("pool-prefix", "restrict the token to the pools whose names begin with this `text`", makeNonEmptySetter(&scope.PoolPrefix))
+	command.Flags().Func("channel", "restrict the token to the grants of the channel with this `name`", makeNonEmptySetter(&scope.Channel))
+	command.Flags().Func("id-prefix", "restrict the token to the ids that begin with this `text`, after any @SITE:", makeNonEmptySetter(&scope.IDPrefix))
 	return bindConfigEdit(command, requireSecurity(func(command *cobra.Command, file *config.File, arguments []string) error {
 		var role credentials.Role
 		if err := role.UnmarshalText([]byte(*roleName)); err != nil {
@@ -24,7 +29,7 @@ func newTokenIssueCommand() *cobra.Command {
 		}
 		var secret string
 		err := editTokens(command, file, func(tokens *credentials.TokenList) (err error) {
-			secret, err = tokens.IssueToken(arguments[0], role)
+			secret, err = tokens.IssueToken(arguments[0], role, scope)
 			return err
 		})
 		if err == nil {
@@ -32,6 +37,16 @@ func newTokenIssueCommand() *cobra.Command {
 		}
 		return err
 	}))
+}
+
+// makeNonEmptySetter keeps an unset shell variable from making a token unrestricted.
+func makeNonEmptySetter(target *string) func(string) error {
+	return func(value string) error {
+		if *target = value; value == "" {
+			return errors.New("it must not be empty")
+		}
+		return nil
+	}
 }
 
 func newTokenRevokeCommand() *cobra.Command {
@@ -52,6 +67,9 @@ func newTokenListCommand() *cobra.Command {
 		for _, token := range tokens.Tokens {
 			table.addRow(token.Name, token.Role)
 		}
+		addNonZeroColumn(table, "POOL_PREFIX", tokens.Tokens, func(token credentials.Token) string { return token.Scope.PoolPrefix })
+		addNonZeroColumn(table, "CHANNEL", tokens.Tokens, func(token credentials.Token) string { return token.Scope.Channel })
+		addNonZeroColumn(table, "ID_PREFIX", tokens.Tokens, func(token credentials.Token) string { return token.Scope.IDPrefix })
 		return printTables(command.OutOrStdout(), table)
 	}))
 }

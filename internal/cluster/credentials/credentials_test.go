@@ -197,7 +197,8 @@ func TestTokensAreIssuedAndRevoked(t *testing.T) {
 	store := stores[0]
 	checkRole := func(secret string, expected Role) {
 		t.Helper()
-		if role, found := store.Authenticate([]byte(secret)); role != expected || found != (expected != 0) {
+		token, found := store.Authenticate([]byte(secret))
+		if role := token.Role; role != expected || found != (expected != 0) {
 			t.Errorf("role=%d, found=%t, expected role=%d", role, found, expected)
 		}
 	}
@@ -209,7 +210,7 @@ func TestTokensAreIssuedAndRevoked(t *testing.T) {
 
 	tokens, err := LoadTokens(store.tokensPath)
 	requireNoError(t, err)
-	newSecret, err := tokens.IssueToken("operator", RoleAdmin)
+	newSecret, err := tokens.IssueToken("operator", RoleAdmin, Scope{})
 	requireNoError(t, err)
 	requireNoError(t, tokens.RevokeToken("sell"))
 	requireNoError(t, config.WriteTOML(store.tokensPath, tokens))

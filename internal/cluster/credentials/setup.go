@@ -42,7 +42,7 @@ func CreateAll(file *config.File) error {
 	}
 	var tokens TokenList
 	for role := RoleRead; role <= RoleAdmin; role++ {
-		secret, err := tokens.IssueToken(role.String(), role)
+		secret, err := tokens.IssueToken(role.String(), role, Scope{})
 		if err != nil {
 			return err
 		}

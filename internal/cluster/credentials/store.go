@@ -154,11 +154,11 @@ func (store *Store) reloadTokens() error {
 	return nil
 }
 
-// Authenticate returns the role of a bearer token. The lookup is by digest, so its timing reveals
+// Authenticate returns the stored form of a bearer token. The lookup is by digest, so its timing reveals
 // nothing about a stored token.
-func (store *Store) Authenticate(token []byte) (role Role, found bool) {
-	stored, found := (*store.tokens.Load())[sha256.Sum256(token)]
-	return stored.Role, found
+func (store *Store) Authenticate(token []byte) (stored Token, found bool) {
+	stored, found = (*store.tokens.Load())[sha256.Sum256(token)]
+	return stored, found
 }
 
 // GetTokenName returns the name of a bearer token, or "" if the token is unknown.

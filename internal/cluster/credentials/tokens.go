@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -61,6 +62,7 @@ type Token struct {
 	Name   string `toml:"name"`
 	Role   Role   `toml:"role"`
 	Digest Digest `toml:"sha256"`
+	Scope  Scope  `toml:"scope,inline,omitempty"`
 }
 
 // TokenList is the content of the tokens file.
@@ -88,9 +90,9 @@ func LoadTokens(path string) (*TokenList, error) {
 }
 
 // IssueToken adds a new token to the list and returns its secret, which is stored nowhere.
-func (list *TokenList) IssueToken(name string, role Role) (secret string, err error) {
+func (list *TokenList) IssueToken(name string, role Role, scope Scope) (secret string, err error) {
 	secret = tokenPrefix + rand.Text()
-	if err := list.addToken(Token{Name: name, Role: role, Digest: sha256.Sum256([]byte(secret))}); err != nil {
+	if err := list.addToken(Token{Name: name, Role: role, Scope: scope, Digest: sha256.Sum256([]byte(secret))}); err != nil {
 		return "", err
 	}
 	return secret, nil
@@ -107,7 +109,7 @@ func (list *TokenList) RevokeToken(name string) error {
 }
 
 func (list *TokenList) addToken(token Token) error {
-	if err := config.ValidateName("name", token.Name); err != nil {
+	if err := cmp.Or(config.ValidateName("name", token.Name), token.Scope.validate()); err != nil {
 		return err
 	}
 	switch {

@@ -2,13 +2,15 @@
 package protocol
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 //go:generate go tool msgp -file request.go -io=false -tests=false
-//msgp:vartuple Request Query Response Report Grant PoolCounters LinkCounters
+//msgp:vartuple Request GrantScope Query Response Report Grant PoolCounters LinkCounters
 //msgp:vartuple AuditSum LinkBalance ShardUnits Cart Item Routing
 //msgp:replace topology.ShardID with:uint32
 //msgp:limit arrays:16777216
@@ -66,6 +68,21 @@ type Request struct {
 	IsRemote bool
 	// Reference is the caller's own text for a grant, and Channel selects the windows of a Schedule in which it is sold.
 	Reference, Channel string
+	// Scope is set for the call of a restricted token. It is no part of the request's identity.
+	Scope *GrantScope
+}
+
+// GrantScope restricts what only an id's home knows. An empty field restricts nothing.
+type GrantScope struct{ PoolPrefix, Channel string }
+
+// HasGrant accepts an id that was cancelled before its grant request, and so has neither a pool nor a channel.
+func (scope GrantScope) HasGrant(grant *Grant) bool {
+	if grant.Pool == "" && grant.Cart == nil {
+		return true
+	}
+	items := (&Request{Pool: grant.Pool, Cart: grant.Cart}).ListItems()
+	return (scope.Channel == "" || scope.Channel == grant.Channel) &&
+		!slices.ContainsFunc(items, func(item Item) bool { return !strings.HasPrefix(item.Pool, scope.PoolPrefix) })
 }
 
 // ListItems returns the items of a cart, or the only item of any other request.
@@ -160,6 +177,7 @@ const (
 	CodeReservedPoolName    Code = 23 // A new pool name satisfies pathname.IsReservedPoolName.
 	CodePoolClosed          Code = 24 // It is not saved, so another copy of the request can be granted later.
 	CodeTooManySaleCalls    Code = 25
+	CodeOutOfScope          Code = 26 // The id's grant is outside Request.Scope. It is not saved.
 	CodeRecovering          Code = 40 // The result depends on commits that may be lost, until the settlement.
 	CodeCopyUnreachable     Code = 50 // A request with IsRemote is decided, but no other site has synced its result.
 	CodeSingleSite          Code = 51 // A request has IsRemote in a cluster of one site.

@@ -591,6 +591,59 @@ func (z *Grant) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z GrantScope) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.PoolPrefix)
+	o = msgp.AppendString(o, z.Channel)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GrantScope) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.PoolPrefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PoolPrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Channel, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Channel")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z GrantScope) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.PoolPrefix) + msgp.StringPrefixSize + len(z.Channel)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1763,8 +1816,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Pool)
@@ -1798,6 +1851,14 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsRemote)
 	o = msgp.AppendString(o, z.Reference)
 	o = msgp.AppendString(o, z.Channel)
+	if z.Scope == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Scope.PoolPrefix)
+		o = msgp.AppendString(o, z.Scope.Channel)
+	}
 	return
 }
 
@@ -2001,6 +2062,51 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Scope = nil
+		} else {
+			if z.Scope == nil {
+				z.Scope = new(GrantScope)
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Scope")
+				return
+			}
+			for zb0006 > 0 {
+				z.Scope.PoolPrefix, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Scope", "PoolPrefix")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Scope.Channel, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Scope", "Channel")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2030,6 +2136,11 @@ func (z *Request) Msgsize() (s int) {
 		}
 	}
 	s += msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel)
+	if z.Scope == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Scope.PoolPrefix) + msgp.StringPrefixSize + len(z.Scope.Channel)
+	}
 	return
 }
 

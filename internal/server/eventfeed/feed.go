@@ -43,6 +43,8 @@ type Query struct {
 	WaitTime time.Duration
 	// AdmitWait, unless it is nil, precedes each interval of the wait. If it returns false, the page ends without events.
 	AdmitWait func() bool
+	// IsHidden, unless it is nil, selects events that the page skips.
+	IsHidden func(Event) bool
 }
 
 // Event is an event of one shard.
@@ -179,6 +181,9 @@ func (builder *pageBuilder) addReads(reads []*shardRead) (unfinished []topology.
 		case read.hasMore || read.startedAt.Before(builder.notBefore):
 			unfinished = append(unfinished, read.shard)
 		}
+	}
+	if builder.query.IsHidden != nil {
+		builder.Events = builder.Events[:start+len(slices.DeleteFunc(builder.Events[start:], builder.query.IsHidden))]
 	}
 	slices.SortFunc(builder.Events[start:], func(a, b Event) int {
 		return cmp.Or(cmp.Compare(a.orderMillis, b.orderMillis), cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Position, b.Position))

@@ -78,10 +78,10 @@ func matchHost(host []byte, names ...string) bool {
 	return slices.ContainsFunc(names, func(name string) bool { return bytes.EqualFold(host, []byte(name)) })
 }
 
-// authenticate returns the role that an Authorization header proves.
-func (server *Server) authenticate(authorization []byte) (role credentials.Role, isAuthenticated bool) {
+// authenticate returns the token that an Authorization header proves.
+func (server *Server) authenticate(authorization []byte) (token credentials.Token, isAuthenticated bool) {
 	if server.credentials == nil {
-		return credentials.RoleAdmin, true
+		return credentials.Token{Role: credentials.RoleAdmin}, true
 	}
 	return server.credentials.Authenticate(ParseBearerToken(authorization))
 }
@@ -99,13 +99,13 @@ func formatForbiddenDetail(role, requiredRole credentials.Role) string {
 }
 
 func (server *Server) authorize(exchange *Exchange, requiredRole credentials.Role) bool {
-	role, isAuthenticated := server.authenticate(exchange.http.Request.Header.Peek("Authorization"))
+	token, isAuthenticated := server.authenticate(exchange.http.Request.Header.Peek("Authorization"))
 	if !isAuthenticated {
 		server.Reject(exchange, problemUnauthorized, unauthorizedDetail)
 		return false
 	}
-	if role < requiredRole {
-		server.Reject(exchange, ProblemForbidden, formatForbiddenDetail(role, requiredRole))
+	if exchange.scope = token.Scope; token.Role < requiredRole {
+		server.Reject(exchange, ProblemForbidden, formatForbiddenDetail(token.Role, requiredRole))
 		return false
 	}
 	return true

@@ -74,6 +74,9 @@ func (front *Frontend) ParseBatch(exchange *Exchange) *Batch {
 	batch := batchPool.Get().(*Batch)
 	hasOrderRoom := front.getRoom(admission.ClassOrder) > 0
 	addItem := func(request protocol.Request, err error) {
+		if err == nil {
+			err = applyScope(exchange.scope, &request)
+		}
 		if err == nil && !hasOrderRoom && request.Operation.GetClass() != admission.ClassCompletion {
 			err = errItemShed
 		}
@@ -174,7 +177,9 @@ func appendResultHeader(output []byte, status int, isReplayed bool, grantState s
 
 func (front *Frontend) appendInvalidResult(output []byte, err error) []byte {
 	problem := problemInvalidRequest
-	if errors.Is(err, errItemShed) {
+	if errors.Is(err, errOutOfScope) {
+		problem = ProblemForbidden
+	} else if errors.Is(err, errItemShed) {
 		problem = problemOverloaded
 		front.shedCounts[shedRequestLimit].Add(1)
 	}

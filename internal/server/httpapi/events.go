@@ -23,6 +23,9 @@ func (server *Server) handleEvents(exchange *Exchange) {
 		server.Reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
+	if scope := exchange.scope; scope.IsRestricted() {
+		query.IsHidden = func(event eventfeed.Event) bool { return !isEventInScope(scope, event.Event) }
+	}
 	isAdmitted := true
 	query.AdmitWait = func() bool {
 		isAdmitted = server.admitLongPoll(exchange)

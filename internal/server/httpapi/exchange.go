@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/valyala/fasthttp"
 
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/dashboard"
 	"github.com/escrowd/escrowd/internal/server/rawio"
@@ -35,8 +36,10 @@ const (
 type Exchange struct {
 	http *fasthttp.RequestCtx
 	// parameter is the route's decoded path parameter.
-	parameter  string
-	query      url.Values
+	parameter string
+	query     url.Values
+	// scope is that of the token, once a node has authorized it.
+	scope      credentials.Scope
 	body       bytes.Buffer
 	bodyReader io.LimitedReader
 	// upload is nil unless the body exceeds smallBodySize.
@@ -57,7 +60,7 @@ var exchangePool = sync.Pool{New: func() any { return new(Exchange) }}
 // AcquireExchange returns a pooled Exchange for request. The handler must call ReleaseExchange before it returns.
 func AcquireExchange(request *fasthttp.RequestCtx) *Exchange {
 	exchange := exchangePool.Get().(*Exchange)
-	exchange.http, exchange.hasPassedQueue = request, false
+	exchange.http, exchange.hasPassedQueue, exchange.scope = request, false, credentials.Scope{}
 	return exchange
 }
 

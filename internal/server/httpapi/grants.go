@@ -18,6 +18,10 @@ func (server *Server) executeAndRespond(exchange *Exchange, request protocol.Req
 	if !server.admitParsedBody(exchange) {
 		return protocol.CodeInvalidRequest
 	}
+	if err := applyScope(exchange.scope, &request); err != nil {
+		server.Reject(exchange, ProblemForbidden, err.Error())
+		return protocol.CodeOutOfScope
+	}
 	response := server.execute(exchange, request)
 	if err := server.findIDError(&request, response); err != nil {
 		server.Reject(exchange, problemInvalidRequest, err.Error())

@@ -67,7 +67,7 @@ func (server *Server) handleExport(exchange *Exchange) {
 	exchange.WriteLines(func(output []byte) ([]byte, error) {
 		grants, err := export.ReadGrants()
 		for index := range grants {
-			if state == protocol.StateNone || grants[index].State == state {
+			if (state == protocol.StateNone || grants[index].State == state) && isGrantInScope(exchange.scope, &grants[index]) {
 				output = append(appendGrantStatus(output, grants[index].ID, &grants[index]), '\n')
 			}
 		}

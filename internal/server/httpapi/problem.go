@@ -93,6 +93,7 @@ var refusals = [...]refusal{
 	protocol.CodeReservedPoolName: {problemInvalidRequest, true, "must not end in a slash or a backslash and one of " +
 		strings.Join(pathname.PoolRouteSegments, ", ") + ", because a proxy that decodes the path would address another pool"},
 	protocol.CodePoolClosed: {newProblem(http.StatusLocked, "pool_closed", ""), true, "is closed; the same id can be granted once it opens"},
+	protocol.CodeOutOfScope: {ProblemForbidden, false, "has a pool or a channel outside the token's scope"},
 	protocol.CodeTooManySaleCalls: {problemInvalidRequest, true, fmt.Sprintf("has reached its limit of %d open and close calls, of %d calls before a placement or a schedule, or of %d windows",
 		protocol.MaxSaleCalls, protocol.MaxCallsBeforePlacement, protocol.MaxPoolWindows)},
 	protocol.CodeSingleSite: {problemInvalidRequest, false, "has durability=remote, but the cluster has only one site"},

@@ -122,7 +122,7 @@ func (server *Server) Shutdown(ctx context.Context) error {
 func (server *Server) handleRequest(request *fasthttp.RequestCtx) {
 	exchange := AcquireExchange(request)
 	route := server.FindRoute(exchange)
-	if route != nil && server.admitCaller(exchange, route) && server.AdmitRequest(exchange, route) && server.AdmitInput(exchange, route) {
+	if route != nil && server.admitCaller(exchange, route) && server.AdmitRequest(exchange, route) && server.AdmitInput(exchange, route) && server.admitScope(exchange, route) {
 		server.runRoute(exchange, route)
 		startedAt := request.Time()
 		duration := time.Since(startedAt)

@@ -101,15 +101,15 @@ func (stream *stream) waitForRoom() bool {
 
 func (stream *stream) handleLines(lines []byte) {
 	server := stream.server
-	role, isAuthenticated := server.authenticate(stream.authorization)
+	token, isAuthenticated := server.authenticate(stream.authorization)
 	switch {
 	case !isAuthenticated:
 		stream.rejectLines(lines, problemUnauthorized, unauthorizedDetail)
 	case server.streams.isDraining.Load():
 		stream.rejectLines(lines, refusals[protocol.CodeHomeUnreachable].problem, "the node is stopping")
 	default:
-		for lines = stream.submitLines(lines, role); len(lines) > 0 && stream.waitForRoom(); {
-			lines = stream.submitLines(lines, role)
+		for lines = stream.submitLines(lines, &token); len(lines) > 0 && stream.waitForRoom(); {
+			lines = stream.submitLines(lines, &token)
 		}
 	}
 }
@@ -141,7 +141,7 @@ func (stream *stream) rejectCalls(callCount int, problem *Problem, detail string
 }
 
 // submitLines starts the calls of up to maxBatchItems lines, and returns the other lines.
-func (stream *stream) submitLines(lines []byte, role credentials.Role) []byte {
+func (stream *stream) submitLines(lines []byte, token *credentials.Token) []byte {
 	batch := streamBatchPool.Get().(*streamBatch)
 	batch.Requests, batch.Timeouts, batch.callIndexes = batch.Requests[:0], batch.Timeouts[:0], batch.callIndexes[:0]
 	hasRoom := func(class admission.Class) bool { return stream.server.backend.GetStreamRoom(class) > 0 }
@@ -159,11 +159,15 @@ func (stream *stream) submitLines(lines []byte, role credentials.Role) []byte {
 		stream.rejectCalls(shedCount, problemOverloaded, overloadedDetail)
 		shedCount = 0
 		switch request, timeout, err := stream.decoder.parseStreamCall(line); {
-		case request.Operation != protocol.OperationGetGrant && role < credentials.RoleSell:
-			stream.rejectCalls(1, ProblemForbidden, formatForbiddenDetail(role, credentials.RoleSell))
+		case request.Operation != protocol.OperationGetGrant && token.Role < credentials.RoleSell:
+			stream.rejectCalls(1, ProblemForbidden, formatForbiddenDetail(token.Role, credentials.RoleSell))
 		case err != nil:
 			stream.rejectCalls(1, problemInvalidRequest, err.Error())
 		default:
+			if err := applyScope(token.Scope, &request); err != nil {
+				stream.rejectCalls(1, ProblemForbidden, err.Error())
+				continue
+			}
 			batch.Requests, batch.Timeouts = append(batch.Requests, request), append(batch.Timeouts, timeout)
 			batch.callIndexes = append(batch.callIndexes, stream.nextIndex)
 			stream.nextIndex++
