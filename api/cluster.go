@@ -12,6 +12,8 @@ type Cluster struct {
 	Replicas []Replica `json:"replicas"`
 	// MapVersion is the newest version of the cluster map whose shards are known to have started serving.
 	MapVersion uint32 `json:"map_version,omitzero"`
+	// IDPrefix is the one that the caller's token is restricted to.
+	IDPrefix string `json:"id_prefix,omitzero"`
 }
 
 // Site is a region.

@@ -1119,6 +1119,7 @@ components:
         id: {type: string}
         node: {type: string, description: The answering node. The links and replicas are its own.}
         map_version: {type: integer, description: The shards up to this version have started to serve. Absent until the cluster grows.}
+        id_prefix: {type: string, description: The prefix that the ids of the caller's token must have. Absent if it has none.}
         sites:
           type: array
           items:

@@ -60,6 +60,7 @@ type Client struct {
 	endpoints       []string
 	token           string
 	site            string
+	idPrefix        string
 	returnsOverload bool
 	router          *router
 	contexts        contextStripes
@@ -118,7 +119,7 @@ func (client *Client) readFirstLayout(ctx context.Context) error {
 		return err
 	}
 	cluster, endpointIndex := result.cluster, slices.Index(client.endpoints, result.baseURL)
-	client.site = cmp.Or(client.site, result.site)
+	client.site, client.idPrefix = cmp.Or(client.site, result.site), cluster.IDPrefix
 	client.httpTarget.Store(&httpTarget{result.baseURL, endpointIndex})
 	subsetOffset, err := strconv.ParseUint(result.header.Get(linestream.SubsetHeader), 10, 16)
 	if err != nil { // A proxy has removed the header.

@@ -19,7 +19,7 @@ func (client *Client) MakePoolID(pool string, width int, key string) string {
 }
 
 // NewID returns a new random id, such as "@fra/17:KQ5…", at the shard of the client's site that is
-// responding fastest. Make it just before its first use. Prefer NewIDForPool if the pool is known.
+// responding fastest. Make it just before its first use. Prefer NewIDForPool if the pool is known. Both add a restricted token's id prefix.
 func (client *Client) NewID() string { return client.NewIDForPool("") }
 
 // NewIDForPool returns a new random id at a responsive shard of the client's site that holds the pool's rights.
@@ -29,7 +29,7 @@ func (client *Client) NewIDForPool(pool string) string {
 	if siteIndex := int32(shard.siteIndex); client.router.idSiteIndex.Load() != siteIndex {
 		client.router.idSiteIndex.Store(siteIndex)
 	}
-	return *shard.idPrefix.Load() + rand.Text()
+	return *shard.idPrefix.Load() + client.idPrefix + rand.Text()
 }
 
 // NewIDForItems is NewIDForPool for a cart. Its shard holds the rights of the first item, and fetches those of the others.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -55,7 +56,8 @@ func (remote *remote) findReachableID(ctx context.Context, site string) string {
 	reachableIDs := make(chan string, probedIDCount)
 	for range probedIDCount {
 		go func() {
-			id := "@" + site + ":" + rand.Text()
+			_, key, _ := strings.Cut(remote.NewID(), ":") // It has the id prefix of a restricted token.
+			id := "@" + site + ":" + key
 			if _, err := remote.GetGrant(ctx, id); errors.Is(err, client.ErrGrantNotFound) {
 				reachableIDs <- id
 			}

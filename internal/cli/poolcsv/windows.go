@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,6 +87,7 @@ func (parser *rowParser) addWindows(row *Row, cells []string) (err error) {
 		return errors.New("windows would override opens_at: leave opens_at empty, and add the window OPENS_AT.. instead")
 	}
 	texts := strings.FieldsFunc(text, func(character rune) bool { return character == ';' || character == '\n' })
+	texts = slices.DeleteFunc(texts, func(text string) bool { return strings.TrimFunc(text, isPadding) == "" })
 	row.OpensAt = ScheduledOpeningTime
 	row.Windows, err = ParseWindows("windows", texts, func(text string) (time.Time, error) { return parser.options.parseTime(text, location) })
 	return err

@@ -23,7 +23,9 @@ func (server *Server) handleGetCluster(exchange *Exchange) {
 		offset := computeSubsetOffset(status.Node.GetIndex(), cluster.Sites[status.Node.GetSiteIndex()].ShardCount, server.subsetCount.Add(1)-1)
 		exchange.http.Response.Header.Set(linestream.SubsetHeader, strconv.Itoa(offset))
 	}
-	exchange.writeDocument(server.makeClusterDocument(cluster, &status))
+	document := server.makeClusterDocument(cluster, &status)
+	document.IDPrefix = exchange.scope.IDPrefix
+	exchange.writeDocument(document)
 }
 
 func (server *Server) handleGetClusterStatus(exchange *Exchange) {

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"crypto/rand"
 	"net/http"
-	"net/url"
 	"regexp"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -12,8 +11,6 @@ import (
 const (
 	idsPath    = "/v1/ids"
 	maxIDCount = 1000
-	// IDPrefixHeader tells a proxy the percent-encoded prefix that the ids of a token need.
-	IDPrefixHeader = "Escrowd-Id-Prefix"
 )
 
 // shardIDPattern matches an id in a path whose only unencoded slash follows its site. Python's quote
@@ -21,9 +18,6 @@ const (
 var shardIDPattern = regexp.MustCompile(`^(@|%40)[a-z0-9-]+/([0-9.]+|[0-9]*(~|%7[Ee])[^/]*)(:|%3[Aa])[^/]*$`)
 
 func (server *Server) handleIDs(exchange *Exchange) {
-	if exchange.scope.IDPrefix != "" {
-		exchange.http.Response.Header.Set(IDPrefixHeader, url.PathEscape(exchange.scope.IDPrefix))
-	}
 	server.WriteIDs(exchange, func(pool string, ids []string) {
 		for index, shard := range server.backend.SelectShards(pool, len(ids)) {
 			ids[index] = server.backend.GetCluster().FormatIDPrefix(shard) + exchange.scope.IDPrefix + rand.Text()

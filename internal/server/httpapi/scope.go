@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -14,9 +14,16 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-// What a restricted token may do. A route, operation or request field that this file does not name is forbidden to it.
+// What a restricted token may do. A route or operation that this file does not name is forbidden to it.
 
-var errOutOfScope = errors.New("outside the token's scope")
+var (
+	errOutOfScope    = errors.New("outside the token's scope")
+	scopedOperations = []protocol.Operation{
+		protocol.OperationGrant, protocol.OperationGetGrant, protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease,
+		protocol.OperationCancel, protocol.OperationAdjust, protocol.OperationCreatePool, protocol.OperationOpenPool, protocol.OperationClosePool,
+		protocol.OperationSchedulePool, protocol.OperationPlacePool,
+	}
+)
 
 // admitScope reports whether the token's scope has the route and its pool. If not, it rejects the request.
 func (server *Server) admitScope(exchange *Exchange, route *Route) bool {
@@ -45,6 +52,9 @@ func (exchange *Exchange) applyScopeToRoute(route *Route) error {
 		return nil
 	case "/v1/pools/{pool}", "/v1/pools/{pool}/adjustments", "/v1/pools/{pool}/audit", "/v1/pools/{pool}/grants",
 		"/v1/pools/{pool}/open", "/v1/pools/{pool}/close", "/v1/pools/{pool}/schedule", "/v1/pools/{pool}/placement":
+		if route.Method == http.MethodDelete && (exchange.scope.Channel != "" || exchange.scope.IDPrefix != "") {
+			return fmt.Errorf("a deletion also deletes ids that are %w", errOutOfScope)
+		}
 		return checkPoolScope(exchange.scope, "pool", exchange.parameter)
 	}
 	if route.IsGrantCall() {
@@ -65,8 +75,8 @@ func applyScope(scope credentials.Scope, request *protocol.Request) error {
 	if !scope.IsRestricted() {
 		return nil
 	}
-	if !isScopeDefined(*request) {
-		return fmt.Errorf("operation=%s with these fields is %w", GetOperationName(request.Operation), errOutOfScope)
+	if !slices.Contains(scopedOperations, request.Operation) {
+		return fmt.Errorf("operation=%s is %w", GetOperationName(request.Operation), errOutOfScope)
 	}
 	for _, item := range request.ListItems() {
 		if item.Pool != "" && !scope.HasPool(item.Pool) {
@@ -85,29 +95,6 @@ func applyScope(scope credentials.Scope, request *protocol.Request) error {
 		request.Scope = &protocol.GrantScope{PoolPrefix: scope.PoolPrefix, Channel: scope.Channel}
 	}
 	return nil
-}
-
-// isScopeDefined reports whether applyScope knows the operation of request, and every field that is set.
-func isScopeDefined(request protocol.Request) bool {
-	switch request.Operation {
-	case protocol.OperationGrant, protocol.OperationGetGrant, protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease,
-		protocol.OperationCancel, protocol.OperationAdjust, protocol.OperationCreatePool, protocol.OperationOpenPool, protocol.OperationClosePool,
-		protocol.OperationSchedulePool, protocol.OperationPlacePool:
-		return hasOnlyFields(request, "Operation", "ID", "Pool", "ReleaseID", "Quantity", "TTLMillis", "Query", "Cart", "IfHeld", "IsRemote", "Reference", "Channel") &&
-			(request.Query == nil || hasOnlyFields(*request.Query, "SiteWeights", "SaleCallID", "OpensAtMillis", "Windows"))
-	default:
-		return false
-	}
-}
-
-func hasOnlyFields(structure any, names ...string) bool {
-	value := reflect.ValueOf(structure)
-	for index := range value.NumField() {
-		if !value.Field(index).IsZero() && !slices.Contains(names, value.Type().Field(index).Name) {
-			return false
-		}
-	}
-	return true
 }
 
 func isGrantInScope(scope credentials.Scope, grant *protocol.Grant) bool {

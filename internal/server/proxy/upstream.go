@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -37,7 +36,6 @@ type upstream struct {
 	verification        singleflight.Group
 	client              atomic.Pointer[client.Client]
 	canSell, isVerified atomic.Bool
-	idPrefix            atomic.Pointer[string]
 
 	readPermit readPermit
 
@@ -78,8 +76,6 @@ func (upstream *upstream) verifyToken() error {
 	if err = checkIDsResponse(response); err != nil && !errors.Is(err, client.ErrForbidden) {
 		return err
 	}
-	idPrefix, _ := url.PathUnescape(response.Header.Get(httpapi.IDPrefixHeader)) // The node has encoded it.
-	upstream.idPrefix.Store(&idPrefix)
 	if upstream.canSell.Store(err == nil); err == nil {
 		connected.NewIDForPool("any") // This opens the streams.
 	}
@@ -140,7 +136,7 @@ func (upstream *upstream) CanSell() bool { return upstream.canSell.Load() }
 
 func (upstream *upstream) NewID(pool string) string {
 	connected := upstream.client.Load()
-	id := strings.Replace(connected.NewIDForPool(pool), ":", ":"+*upstream.idPrefix.Load(), 1)
+	id := connected.NewIDForPool(pool)
 	site, _ := connected.GetHomeSite(id) // The id is valid.
 	upstream.proxy.idSite.Store(site)
 	upstream.proxy.metrics.ids.WithLabelValues(site).Inc()
