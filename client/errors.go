@@ -56,7 +56,7 @@ var (
 	ErrInvalidRequest = &Error{Code: "invalid_request"}
 	// ErrUnauthorized means that the token is missing or unknown.
 	ErrUnauthorized = &Error{Code: "unauthorized"}
-	// ErrForbidden means that the token's role is too low.
+	// ErrForbidden means that the token's role is too low, or that the call is outside its scope.
 	ErrForbidden = &Error{Code: "forbidden"}
 )
 

@@ -63,9 +63,11 @@ func (relay *relay) handleBatch(exchange *httpapi.Exchange, _ *httpapi.Route, up
 	for range responses {
 		<-batch.Completed
 	}
-	if len(responses) > 0 && !slices.ContainsFunc(responses, func(response httpapi.Result) bool {
+	isDenied := len(responses) > 0 && !slices.ContainsFunc(responses, func(response httpapi.Result) bool {
 		return response.Status != http.StatusUnauthorized && response.Status != http.StatusForbidden
-	}) {
+	})
+	// A 403 for a token that can sell concerns only its item's scope.
+	if isDenied && (responses[0].Status == http.StatusUnauthorized || upstream.ensureVerified() != nil || !upstream.CanSell()) {
 		exchange.WriteResult(responses[0]) // The token has just been revoked.
 		batch.Recycle()
 		return
