@@ -69,12 +69,13 @@ func drawObject(t *rapid.T, fieldNames []string, members ...string) string {
 	}
 	for _, name := range fieldNames {
 		value := parityIntegers.Draw(t, name)
-		if name == "id" || name == "pool" || name == "grant_id" {
+		switch {
+		case name == "id" || name == "pool" || name == "grant_id":
 			quoted, _ := jsontext.AppendQuote(nil, parityNames.Draw(t, name)) // The names are valid UTF-8.
 			value = string(quoted)
-		} else if name == "windows" && !drawRareEvent(t, "isNumber") {
+		case name == "windows" && !drawRareEvent(t, "isNumber"):
 			value = `[{"channel":"fans"},{"opens_at":"2027-03-01T10:00:00Z"}]`
-		} else if name == "if_state" && !drawRareEvent(t, "isNumber") {
+		case name == "if_state" && !drawRareEvent(t, "isNumber"):
 			value = `"held"`
 		}
 		if !drawRareEvent(t, "isAbsent") {
