@@ -22,7 +22,7 @@ func TestGoExampleReportsAFailedCancel(t *testing.T) {
 		}
 		return apitest.RespondWithSuccess(request)
 	}))
-	output, err := exec.CommandContext(t.Context(), "go", "run", "../../examples/checkout-go").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "run", "../../examples/checkout-go", t.TempDir()).CombinedOutput()
 	if err == nil || strings.Contains(string(output), "returns its cart") || !strings.Contains(string(output), "may hold its seats") {
 		t.Errorf("got err=%v and output=%s", err, output)
 	}

@@ -158,10 +158,11 @@ func TestEveryOperationThroughCommandsAndClient(t *testing.T) {
 
 func TestExamplesSellOut(t *testing.T) {
 	nodeURL := startRemoteCluster(t).GetManifest().Sites[0].Nodes[0].URL
-	for name, example := range map[string]struct{ url, commandLine string }{
-		"go":                     {nodeURL, "go run ../../examples/checkout-go"},
-		"node":                   {nodeURL, "node ../../examples/checkout-node/checkout.js"},
-		"node through the proxy": {startProxyProcess(t, "--url", nodeURL).url, "node ../../examples/checkout-node/checkout.js"},
+	const nodeEnding = `\S+: paid, so the sweeper keeps it\nsold 2 of 6 seats\n$`
+	for name, example := range map[string]struct{ url, commandLine, ending string }{
+		"go":                     {nodeURL, "go run ../../examples/checkout-go " + t.TempDir(), `sold 2 of 6 seats, by the orders, the feed and the audit\n$`},
+		"node":                   {nodeURL, "node ../../examples/checkout-node/checkout.js", nodeEnding},
+		"node through the proxy": {startProxyProcess(t, "--url", nodeURL).url, "node ../../examples/checkout-node/checkout.js", nodeEnding},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Setenv("ESCROWD_URL", example.url)
@@ -172,7 +173,7 @@ func TestExamplesSellOut(t *testing.T) {
 			}
 			output, err := exec.CommandContext(t.Context(), program, arguments...).CombinedOutput()
 			const soldOut = `\S+: \S+-parking is sold out, so nothing is held\n`
-			expected := regexp.MustCompile(soldOut + `\S+: abandoned, so the sweeper returns its cart\n` + soldOut + `\S+: paid, so the sweeper keeps it\nsold 2 of 6 seats\n$`)
+			expected := regexp.MustCompile(soldOut + `\S+: abandoned, so the sweeper returns its cart\n` + soldOut + example.ending)
 			if err != nil || !expected.Match(output) {
 				t.Errorf("got err=%v and output=%s", err, output)
 			}
