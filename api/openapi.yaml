@@ -973,6 +973,10 @@ components:
           type: object
           description: The free units of each site whose shards all respond, without those in flight. They add up to at most available.
           additionalProperties: {$ref: "#/components/schemas/Units"}
+        site_weights:
+          type: object
+          description: The positive weights of the latest placement call. Absent while the free units follow demand.
+          additionalProperties: {type: integer, minimum: 1, maximum: 1000000}
         open: {type: boolean}
         opens_at: {type: string, format: date-time, description: Absent once a call has opened or closed the pool.}
         windows: {$ref: "#/components/schemas/Windows"}

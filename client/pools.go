@@ -31,6 +31,8 @@ type Pool struct {
 	Available int64 `json:"available"`
 	// AvailableBySite has the free units of each site whose shards all respond. They add up to at most Available.
 	AvailableBySite map[string]int64 `json:"available_by_site,omitempty"`
+	// SiteWeights has the positive weights of the latest placement call. It is empty while the free units follow demand.
+	SiteWeights map[string]int64 `json:"site_weights,omitempty"`
 	// UnverifiedExcess is the allocated units that the shards reported beyond Allocated. They are oversold, or were counted
 	// twice while they moved, or a shard that does not respond has freed them. A complete audit tells which.
 	UnverifiedExcess int64 `json:"unverified_excess,omitzero"`

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cli/poolcsv"
 )
 
 func newPoolCommand() *cobra.Command {
@@ -91,6 +92,8 @@ func makePoolTable(pools ...client.Pool) *table {
 	}
 	addNonZeroColumn(table, "UNVERIFIED_EXCESS", pools, func(pool client.Pool) int64 { return pool.UnverifiedExcess })
 	addNonZeroColumn(table, "QUARANTINED", pools, func(pool client.Pool) int64 { return pool.Quarantined })
+	addNonZeroColumn(table, "AVAILABLE_BY_SITE", pools, func(pool client.Pool) string { return poolcsv.FormatSiteValues(pool.AvailableBySite) })
+	addNonZeroColumn(table, "SITE_WEIGHTS", pools, func(pool client.Pool) string { return poolcsv.FormatSiteValues(pool.SiteWeights) })
 	return table
 }
 

@@ -34,8 +34,8 @@ func selectPools(ctx context.Context, remote *remote, names []string, prefix str
 	return names, err
 }
 
-// sendPoolCalls applies timeout to each call. It continues after one that is saved with pending sites, or whose pool does not
-// exist, and stops after any other error.
+// sendPoolCalls applies timeout to each call. It continues after one that is saved with pending sites, or that its pool
+// refuses for good, and stops after any other error.
 func sendPoolCalls[Call any](remote *remote, verb string, calls []Call, timeout time.Duration, sendCall func(context.Context, Call) (pool string, err error)) error {
 	var successCount atomic.Int64
 	errs := make([]error, len(calls))
@@ -48,7 +48,7 @@ func sendPoolCalls[Call any](remote *remote, verb string, calls []Call, timeout 
 			switch pool, err := sendCall(ctx, call); {
 			case err == nil:
 				successCount.Add(1)
-			case errors.Is(err, client.ErrRightsUnreachable), errors.Is(err, client.ErrPoolNotFound):
+			case errors.Is(err, client.ErrRightsUnreachable), errors.Is(err, client.ErrPoolNotFound), errors.Is(err, client.ErrInvalidRequest):
 				errs[index] = err
 			default:
 				return fmt.Errorf("pool=%s: %w", pool, err)

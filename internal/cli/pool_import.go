@@ -76,11 +76,15 @@ func (importer *poolImport) readFile(path string) (table poolcsv.Table, err erro
 }
 
 func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows []poolcsv.Row) error {
-	placements, err := planPlacements(ctx, remote, rows)
+	pools, err := listAllPools(ctx, remote, client.PoolFilter{})
 	if err != nil {
 		return fmt.Errorf("no pool was created:\n%w", err)
 	}
-	newRows, err := importer.selectNewRows(ctx, remote, rows)
+	placements, err := planPlacements(ctx, remote, rows, pools)
+	if err != nil {
+		return fmt.Errorf("no pool was created:\n%w", err)
+	}
+	newRows, err := importer.selectNewRows(ctx, remote, rows, pools)
 	if err != nil {
 		return fmt.Errorf("no pool was created:\n%w", err)
 	}
@@ -108,7 +112,8 @@ func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows
 }
 
 // planPlacements checks the sites of the rows that have weights. The id is new, so that a file can restore earlier weights.
-func planPlacements(ctx context.Context, remote *remote, rows []poolcsv.Row) (placements []client.Placement, err error) {
+// A pool accepts a limited number of calls, so one that already has its row's weights gets none.
+func planPlacements(ctx context.Context, remote *remote, rows []poolcsv.Row, pools []client.Pool) (placements []client.Placement, err error) {
 	cluster, err := remote.GetCluster(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("list the sites: %w", err)
@@ -124,8 +129,10 @@ func planPlacements(ctx context.Context, remote *remote, rows []poolcsv.Row) (pl
 				errs = append(errs, fmt.Errorf("line %d: site_weights names site=%.80q, which is not in the cluster", row.Line, site))
 			}
 		}
-		if row.SiteWeights != nil {
-			placements = append(placements, client.Placement{ID: id, Pool: row.Name, SiteWeights: row.SiteWeights})
+		weights := maps.Clone(row.SiteWeights)
+		maps.DeleteFunc(weights, func(_ string, weight int64) bool { return weight == 0 })
+		if pool, _ := findPool(pools, row.Name); weights != nil && !maps.Equal(weights, pool.SiteWeights) {
+			placements = append(placements, client.Placement{ID: id, Pool: row.Name, SiteWeights: weights})
 		}
 	}
 	return placements, poolcsv.JoinErrors(errs)
@@ -142,36 +149,41 @@ func planSchedules(rows []poolcsv.Row) (schedules []client.Schedule) {
 	return schedules
 }
 
-// listAllPools fails if a pool may be missing.
-func listAllPools(ctx context.Context, remote *remote, filter client.PoolFilter) (pools []client.Pool, sortedNames []string, err error) {
+// listAllPools returns the pools in the order of their names. It fails if one may be missing.
+func listAllPools(ctx context.Context, remote *remote, filter client.PoolFilter) ([]client.Pool, error) {
 	list, err := remote.FindPools(ctx, filter)
 	if err = cmp.Or(err, requireComplete(list.Complete)); err != nil {
-		return nil, nil, fmt.Errorf("list the existing pools: %w", err)
+		return nil, fmt.Errorf("list the existing pools: %w", err)
 	}
-	for _, pool := range list.Pools {
-		sortedNames = append(sortedNames, pool.Name)
+	return list.Pools, nil
+}
+
+func findPool(sortedPools []client.Pool, name string) (pool client.Pool, found bool) {
+	index, found := slices.BinarySearchFunc(sortedPools, name, func(pool client.Pool, name string) int { return cmp.Compare(pool.Name, name) })
+	if found {
+		pool = sortedPools[index]
 	}
-	return list.Pools, sortedNames, nil
+	return pool, found
 }
 
 // selectNewRows checks the rows against the cluster's pools, and changes nothing.
-func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, rows []poolcsv.Row) (newRows []poolcsv.Row, err error) {
-	pools, existingNames, err := listAllPools(ctx, remote, client.PoolFilter{})
+func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, rows []poolcsv.Row, pools []client.Pool) (newRows []poolcsv.Row, err error) {
+	deletedPools, err := listAllPools(ctx, remote, client.PoolFilter{Deleted: true})
 	if err != nil {
 		return nil, err
 	}
-	_, deletedNames, err := listAllPools(ctx, remote, client.PoolFilter{Deleted: true})
-	if err != nil {
-		return nil, err
+	var existingNames []string
+	for _, pool := range pools {
+		existingNames = append(existingNames, pool.Name)
 	}
 	var differingRows []poolcsv.Row
 	var conflicts []error
 	for _, row := range rows {
-		if _, isDeleted := slices.BinarySearch(deletedNames, row.Name); isDeleted {
+		if _, isDeleted := findPool(deletedPools, row.Name); isDeleted {
 			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolDeleted, "cannot be reused: change the name, or remove the row"))
-		} else if index, found := slices.BinarySearch(existingNames, row.Name); !found {
+		} else if pool, found := findPool(pools, row.Name); !found {
 			newRows = append(newRows, row)
-		} else if pool := pools[index]; row.OpensAt.IsZero() && !pool.OpensAt.IsZero() && !pool.Open {
+		} else if row.OpensAt.IsZero() && !pool.OpensAt.IsZero() && !pool.Open {
 			// A repeated creation compares opens_at only if it has one.
 			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolExists,
 				"opens at "+formatOpeningTime(pool.OpensAt)+", but its opens_at is empty: restore the time, or run `escrowd pool open` first"))
@@ -225,10 +237,11 @@ func (importer *poolImport) createPools(remote *remote, rows []poolcsv.Row) (int
 
 func printImportPlan(remote *remote, newRows []poolcsv.Row, existingCount int) error {
 	type plannedPool struct {
-		Name    string          `json:"name"`
-		Limit   int64           `json:"limit"`
-		OpensAt time.Time       `json:"opens_at,omitzero"`
-		Windows []client.Window `json:"windows,omitempty"`
+		Name        string           `json:"name"`
+		Limit       int64            `json:"limit"`
+		OpensAt     time.Time        `json:"opens_at,omitzero"`
+		Windows     []client.Window  `json:"windows,omitempty"`
+		SiteWeights map[string]int64 `json:"site_weights,omitempty"`
 	}
 	document := struct {
 		Pools    []plannedPool `json:"to_create"`
@@ -239,9 +252,10 @@ func printImportPlan(remote *remote, newRows []poolcsv.Row, existingCount int) e
 		if row.Windows != nil {
 			row.OpensAt = time.Time{}
 		}
-		document.Pools = append(document.Pools, plannedPool{row.Name, row.Limit, row.OpensAt, row.Windows})
+		document.Pools = append(document.Pools, plannedPool{row.Name, row.Limit, row.OpensAt, row.Windows, row.SiteWeights})
 		pools.addRow(row.Name, row.Limit, formatOpeningTime(row.OpensAt))
 	}
 	addNonZeroColumn(pools, "WINDOWS", newRows, func(row poolcsv.Row) string { return poolcsv.FormatWindows(row.Windows) })
+	addNonZeroColumn(pools, "SITE_WEIGHTS", newRows, func(row poolcsv.Row) string { return poolcsv.FormatSiteValues(row.SiteWeights) })
 	return remote.printResult(document, pools, (&table{header: "TO_CREATE\tEXISTING"}).addRow(len(newRows), existingCount))
 }

@@ -58,7 +58,7 @@ func (placer *poolPlacer) placeSelectedPools(ctx context.Context, remote *remote
 	if err := placePools(remote, placements, placer.flags.timeout); err != nil {
 		return errors.Join(err, listErr)
 	}
-	result := (&table{header: "ID\tPLACED\tSITE_WEIGHTS"}).addRow(document.ID, len(names), cmp.Or(poolcsv.FormatSiteWeights(placer.siteWeights), "automatic"))
+	result := (&table{header: "ID\tPLACED\tSITE_WEIGHTS"}).addRow(document.ID, len(names), cmp.Or(poolcsv.FormatSiteValues(placer.siteWeights), "automatic"))
 	return errors.Join(remote.printResult(document, result), listErr)
 }
 

@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
@@ -42,6 +45,7 @@ func TestPlacementByNamePrefixAndImport(t *testing.T) {
 	})
 	waitForPoolStatus(t, "tour-b", `"fra":1000`)
 	runRemoteSteps(t, []remoteStep{
+		{"pool get tour-b", 0, "fra=1000,iad=0 fra=1"},
 		{"pool place --automatic", 1, "either POOL or"},
 		{"pool place tour-a", 1, "either --site-weights or"},
 		{"pool place tour-a --site-weights fra=0", 1, "positive weight"},
@@ -52,5 +56,30 @@ func TestPlacementByNamePrefixAndImport(t *testing.T) {
 	waitForPoolStatus(t, "tour-a", `"iad":1000`)
 	waitForPoolStatus(t, "tour-b", `"iad":1000`)
 	runRemoteSteps(t, []remoteStep{{"pool place tour-a --automatic --id second", 0, "second 1 automatic"}})
-	waitForPoolStatus(t, "tour-a", `"fra":500`)
+	waitForPoolStatus(t, "tour-a", `"iad":500},"open"`) // It has no site_weights.
+	waitForPoolStatus(t, "tour-b", `"site_weights":{"iad":1}`)
+}
+
+func TestPoolWithoutRoomForPlacementsCanBeImportedAgainAndUnplaced(t *testing.T) {
+	longtest.SkipByDefault(t)
+	startRemoteCluster(t)
+	path := filepath.Join(t.TempDir(), "pools.csv")
+	if err := os.WriteFile(path, []byte("name,limit,site_weights\nshow,1000,fra=1 iad=0"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	const placeCommand = "pool place show --site-weights fra=1"
+	runRemoteSteps(t, []remoteStep{{"pool import " + path, 0, "1 0"}})
+	var group errgroup.Group
+	group.SetLimit(importConcurrency)
+	for range protocol.MaxCallsBeforePlacement - 1 {
+		group.Go(func() error { return runRemoteStep(t.Context(), remoteStep{placeCommand, 0, "1 fra=1"}) })
+	}
+	requireNoError(t, group.Wait())
+	runRemoteSteps(t, []remoteStep{
+		{"pool create show-2 10", 0, ""},
+		{"pool place --prefix show --site-weights iad=1", exitFailure, "placed 1 of 2 pools"},
+		{"pool import " + path, 0, "0 1"},
+		{"pool place show --automatic", 0, "1 automatic"},
+		{"pool place show --automatic", exitFailure, "has reached its limit"},
+	})
 }

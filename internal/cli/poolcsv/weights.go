@@ -36,8 +36,8 @@ func ParseSiteWeights(fieldName, text string) (weights map[string]int64, err err
 	return weights, nil
 }
 
-// FormatSiteWeights is the inverse of ParseSiteWeights.
-func FormatSiteWeights(weights map[string]int64) string {
+// FormatSiteValues is the inverse of ParseSiteWeights, for any integers by site.
+func FormatSiteValues(weights map[string]int64) string {
 	var pairs []string
 	for _, site := range slices.Sorted(maps.Keys(weights)) {
 		pairs = append(pairs, fmt.Sprintf("%s=%d", site, weights[site]))

@@ -16,7 +16,7 @@ func FuzzSiteWeightsSurviveFormatting(f *testing.F) {
 			return
 		}
 		values := slices.Sorted(maps.Values(weights))
-		reparsed, err := ParseSiteWeights("site_weights", FormatSiteWeights(weights))
+		reparsed, err := ParseSiteWeights("site_weights", FormatSiteValues(weights))
 		if err != nil || !maps.Equal(weights, reparsed) || values[0] < 0 || values[len(values)-1] == 0 {
 			t.Errorf("text=%q gave weights=%v, and after formatting %v with err=%v", text, weights, reparsed, err)
 		}

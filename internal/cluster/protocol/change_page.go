@@ -77,6 +77,7 @@ type PoolDetails struct {
 	UnconfirmedDecreases []UnconfirmedDecreases
 	Sale                 SaleStatus
 	Quarantined          int64
+	Placement            *SaleCall
 }
 
 // HasFlag reports whether flag is set.
@@ -98,8 +99,8 @@ func MakePoolFigures(counters *PoolCounters, hasOrigin bool) PoolFigures {
 		Flags: PoolHasRecord | selectFlag(PoolHasOrigin, hasOrigin) | selectFlag(PoolIsDeleted, counters.Deleted) |
 			selectFlag(PoolHasRecentCredit, counters.HasRecentCredit) | selectFlag(PoolHadDetachedHandoff, counters.HadDetachedHandoff),
 	}
-	if len(known.IncludedDecreases)+len(known.UnconfirmedDecreases) > 0 || counters.Sale != (SaleStatus{}) || counters.Quarantined != 0 {
-		figures.Details = &PoolDetails{known.IncludedDecreases, known.UnconfirmedDecreases, counters.Sale, counters.Quarantined}
+	if len(known.IncludedDecreases)+len(known.UnconfirmedDecreases) > 0 || counters.Sale != (SaleStatus{}) || counters.Quarantined != 0 || counters.Placement != nil {
+		figures.Details = &PoolDetails{known.IncludedDecreases, known.UnconfirmedDecreases, counters.Sale, counters.Quarantined, counters.Placement}
 	}
 	return figures
 }
@@ -113,7 +114,7 @@ func (figures *PoolFigures) GetCounters() PoolCounters {
 	}
 	if details := figures.Details; details != nil {
 		counters.KnownLimit.IncludedDecreases, counters.KnownLimit.UnconfirmedDecreases = details.IncludedDecreases, details.UnconfirmedDecreases
-		counters.Sale, counters.Quarantined = details.Sale, details.Quarantined
+		counters.Sale, counters.Quarantined, counters.Placement = details.Sale, details.Quarantined, details.Placement
 	}
 	return counters
 }

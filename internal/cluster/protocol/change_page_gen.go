@@ -243,8 +243,8 @@ func (z *ChangePosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedDecreases)))
 	for za0001 := range z.IncludedDecreases {
 		o, err = z.IncludedDecreases[za0001].MarshalMsg(o)
@@ -267,6 +267,15 @@ func (z *PoolDetails) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.Quarantined)
+	if z.Placement == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Placement.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placement")
+			return
+		}
+	}
 	return
 }
 
@@ -345,6 +354,25 @@ func (z *PoolDetails) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Placement = nil
+		} else {
+			if z.Placement == nil {
+				z.Placement = new(SaleCall)
+			}
+			bts, err = z.Placement.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Placement")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -368,6 +396,11 @@ func (z *PoolDetails) Msgsize() (s int) {
 		s += z.UnconfirmedDecreases[za0002].Msgsize()
 	}
 	s += z.Sale.Msgsize() + msgp.Int64Size
+	if z.Placement == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Placement.Msgsize()
+	}
 	return
 }
 

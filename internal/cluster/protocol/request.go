@@ -333,6 +333,8 @@ type PoolCounters struct {
 	AttemptRate float32
 	// Quarantined is ledger.PoolRow.RetiredUnits.
 	Quarantined int64
+	// Placement is the placement call in force, or nil.
+	Placement *SaleCall
 }
 
 // RecentCreditInterval exceeds the usual time between the first and the last reading in a sum of PoolCounters.

@@ -900,8 +900,8 @@ func (z Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Decreased)
@@ -934,6 +934,15 @@ func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendFloat32(o, z.AttemptRate)
 	o = msgp.AppendInt64(o, z.Quarantined)
+	if z.Placement == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Placement.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placement")
+			return
+		}
+	}
 	return
 }
 
@@ -1137,6 +1146,25 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Placement = nil
+		} else {
+			if z.Placement == nil {
+				z.Placement = new(SaleCall)
+			}
+			bts, err = z.Placement.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Placement")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1152,6 +1180,11 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PoolCounters) Msgsize() (s int) {
 	s = 3 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.KnownLimit.Msgsize() + msgp.ArrayHeaderSize + (len(z.Links) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Sale.Msgsize() + msgp.Float32Size + msgp.Int64Size
+	if z.Placement == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Placement.Msgsize()
+	}
 	return
 }
 

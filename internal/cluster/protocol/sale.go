@@ -102,12 +102,23 @@ func (sale *Sale) GetStatus() SaleStatus {
 	return SaleStatus{OpensAtMillis: sale.OpensAtMillis}
 }
 
-// GetPlacement returns the placement call that is in force, or the zero value. It accepts a nil Sale.
-func (sale *Sale) GetPlacement() SaleCall {
+// FindPlacement returns the placement call that is in force, or nil. It accepts a nil Sale.
+func (sale *Sale) FindPlacement() *SaleCall {
 	if sale == nil {
-		return SaleCall{}
+		return nil
 	}
-	return *cmp.Or(sale.findLastCall(true), &SaleCall{})
+	return sale.findLastCall(true)
+}
+
+// GetPlacement is FindPlacement with the zero value instead of nil.
+func (sale *Sale) GetPlacement() SaleCall { return *cmp.Or(sale.FindPlacement(), &SaleCall{}) }
+
+// SelectLaterCall returns the call with the higher stamp. Either may be nil.
+func SelectLaterCall(left, right *SaleCall) *SaleCall {
+	if left == nil || right != nil && CompareSaleCalls(*right, *left) > 0 {
+		return right
+	}
+	return left
 }
 
 // ListCallsInForce returns the last open or close call and the last placement call, in the order of their stamps.
@@ -162,14 +173,10 @@ func (status SaleStatus) GetEventType() EventType {
 
 // Merge returns the newer of two shards' statuses.
 func (status SaleStatus) Merge(other SaleStatus) SaleStatus {
-	switch {
-	case status.LastCall == nil && other.LastCall == nil:
-		return SaleStatus{OpensAtMillis: max(status.OpensAtMillis, other.OpensAtMillis)}
-	case status.LastCall == nil || other.LastCall != nil && CompareSaleCalls(*other.LastCall, *status.LastCall) > 0:
-		return other
-	default:
-		return status
+	if call := SelectLaterCall(status.LastCall, other.LastCall); call != nil {
+		return SaleStatus{LastCall: call}
 	}
+	return SaleStatus{OpensAtMillis: max(status.OpensAtMillis, other.OpensAtMillis)}
 }
 
 // IsSaleCall reports whether the operation opens, closes, schedules or places a pool.

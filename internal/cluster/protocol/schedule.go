@@ -38,13 +38,13 @@ func (status SaleStatus) FindNextClosing(wallMillis int64) (closesAtMillis int64
 	return closesAtMillis, found
 }
 
-// HasRoomFor accepts a nil Sale. A close fits unless one is in force.
+// HasRoomFor accepts a nil Sale. A close fits unless one is in force, and so does a return to automatic placement.
 func (sale *Sale) HasRoomFor(call *SaleCall) bool {
 	switch {
 	case sale == nil:
 		return true
 	case call.IsPlacement:
-		return len(sale.Calls) < MaxCallsBeforePlacement
+		return len(sale.Calls) < MaxCallsBeforePlacement || len(call.SiteWeights) == 0 && len(sale.GetPlacement().SiteWeights) > 0
 	case call.IsSchedule:
 		windowCount := len(call.Windows)
 		for index := range sale.Calls {

@@ -41,6 +41,8 @@ type Pool struct {
 type PoolShare struct {
 	Free       int64 `json:"free"`
 	IsComplete bool  `json:"complete"`
+	// Weight is that of poolview.SiteShare.
+	Weight int64 `json:"weight"`
 }
 
 // GetPools returns the page that is nearest to pageIndex. The filter ignores case, and spaces around it.
@@ -58,7 +60,7 @@ func (dashboard *Dashboard) GetPools(filter string, pageIndex int) Pools {
 			IsClosed: distribution.IsClosed, OpensAtMillis: distribution.OpensAtMillis, IsComplete: distribution.Complete,
 		}
 		for _, site := range distribution.Sites {
-			pool.Sites = append(pool.Sites, PoolShare{site.Free, site.Complete})
+			pool.Sites = append(pool.Sites, PoolShare{site.Free, site.Complete, site.Weight})
 		}
 		document.Pools = append(document.Pools, pool)
 	}

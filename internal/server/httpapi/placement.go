@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/poolview"
@@ -15,14 +16,25 @@ func (server *Server) handlePlacement(exchange *Exchange) {
 	server.executePoolChange(exchange, request, "pool placement", "id", query.SaleCallID, "site_weights", query.SiteWeights)
 }
 
-// appendDistribution appends a status with available_by_site, which omits the sites whose figures are old or partial.
+// appendDistribution appends a status with available_by_site, which omits the sites whose figures are old or partial, and
+// with the positive site_weights of a placed pool.
 func appendDistribution(output []byte, pool *poolview.Distribution) []byte {
 	output = appendPoolStatus(output, &pool.PoolStatus)
-	output = append(output[:len(output)-1], `,"available_by_site":{`...)
-	for _, share := range pool.Sites {
-		if share.Complete {
-			output = append(appendInteger(appendString(output, share.Name), ":", share.Free), ',')
+	output = appendSiteValues(append(output[:len(output)-1], `,"available_by_site":`...), pool.Sites,
+		func(share poolview.SiteShare) (int64, bool) { return share.Free, share.Complete })
+	if slices.ContainsFunc(pool.Sites, func(share poolview.SiteShare) bool { return share.Weight > 0 }) {
+		output = appendSiteValues(append(output, `,"site_weights":`...), pool.Sites,
+			func(share poolview.SiteShare) (int64, bool) { return share.Weight, share.Weight > 0 })
+	}
+	return append(output, '}')
+}
+
+func appendSiteValues(output []byte, shares []poolview.SiteShare, findValue func(poolview.SiteShare) (value int64, found bool)) []byte {
+	output = append(output, '{')
+	for _, share := range shares {
+		if value, found := findValue(share); found {
+			output = append(appendInteger(appendString(output, share.Name), ":", value), ',')
 		}
 	}
-	return append(bytes.TrimSuffix(output, []byte(",")), "}}"...)
+	return append(bytes.TrimSuffix(output, []byte(",")), '}')
 }

@@ -17,6 +17,8 @@ type SiteShare struct {
 	Name     string
 	Free     int64
 	Complete bool
+	// Weight is from the latest placement call. It is 0 for every site while the units follow demand.
+	Weight int64
 }
 
 // limitSharesToAvailable makes the complete shares add up to at most Available. Units that moved between the readings of

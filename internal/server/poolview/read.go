@@ -107,6 +107,7 @@ func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 		Quarantined: sum.Quarantined + counters.Quarantined,
 		Deleted:     sum.Deleted || counters.Deleted,
 		Sale:        sum.Sale.Merge(counters.Sale),
+		Placement:   protocol.SelectLaterCall(sum.Placement, counters.Placement),
 		AttemptRate: sum.AttemptRate + counters.AttemptRate,
 		KnownLimit:  sum.KnownLimit.Merge(counters.KnownLimit),
 

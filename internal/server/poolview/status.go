@@ -96,6 +96,9 @@ func (reader rowReader) readRow(figures *protocol.PoolFigures, distribution *Dis
 		if siteIndex < len(figures.FreeBySite) {
 			share.Free = figures.FreeBySite[siteIndex]
 		}
+		if sum.Placement != nil && siteIndex < len(sum.Placement.SiteWeights) {
+			share.Weight = sum.Placement.SiteWeights[siteIndex]
+		}
 		if !site.readAt.Before(reader.notBefore) {
 			currentFree, share.Complete = currentFree+share.Free, site.isComplete
 		}

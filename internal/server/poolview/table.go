@@ -197,6 +197,9 @@ func estimateSize(figures *protocol.PoolFigures) int {
 	size := 48 + len(figures.Pool) + 5*len(figures.FreeBySite)
 	if details := figures.Details; details != nil {
 		size += 32 + 16*(len(details.IncludedDecreases)+len(details.UnconfirmedDecreases))
+		if details.Placement != nil {
+			size += 24 + 3*len(details.Placement.SiteWeights)
+		}
 	}
 	return size
 }

@@ -106,6 +106,14 @@ describe("a dev cluster", () => {
     assert.equal(await page.locator("#pools img").count(), 0);
   });
 
+  it("shows the weights of a placed pool", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    await page.getByLabel("Filter pools by name").fill("<IMG");
+    const placementURL = `${cluster.urls[0]}/v1/pools/-/placement?pool_name=${encodeURIComponent(markupName)}`;
+    await sendJSON("PUT", placementURL, { id: "first", site_weights: { fra: 2, iad: 1 } });
+    await waitForText(page, "#pools tr:last-child", /600weight 2300weight 10weight 0$/);
+  });
+
   it("fits a narrow window", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
     await page.setViewportSize({ width: 360, height: 700 });

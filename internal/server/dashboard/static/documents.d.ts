@@ -59,7 +59,7 @@ export interface Pool {
   closed: boolean;
   opens_at_ms: number;
   complete: boolean;
-  sites: { free: number; complete: boolean }[];
+  sites: { free: number; complete: boolean; weight: number }[];
 }
 
 export interface ClusterStatus {

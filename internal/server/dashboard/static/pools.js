@@ -45,7 +45,20 @@ function createRow(pool) {
     createCell("Held", held, pool.complete),
     createCell("Limit", pool.limit, pool.complete),
     createElement("td", { class: "units" }, createBar(pool)),
-    ...pool.sites.map((site) => createCell(false, site.free, site.complete)));
+    ...pool.sites.map((site) => createSiteCell(site, pool)));
+}
+
+/**
+ * @param {Pool["sites"][number]} site
+ * @param {Pool} pool
+ * @returns {Element}
+ */
+function createSiteCell(site, pool) {
+  const cell = createCell(false, site.free, site.complete);
+  if (pool.sites.some(({ weight }) => weight > 0)) {
+    cell.append(createElement("small", { title: "This site's weight in the pool's placement" }, `weight ${formatInteger(site.weight)}`));
+  }
+  return cell;
 }
 
 /**
