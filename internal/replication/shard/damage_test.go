@@ -386,7 +386,7 @@ func TestTombstoneKeepsQuarantinedFiles(t *testing.T) {
 }
 
 // damageLastFrameOfTwoWALs returns a stopped site. Only nodes 0 and 1 synced the row "hold", which committed at index.
-func damageLastFrameOfTwoWALs(t *testing.T) (s *testSite, index uint64) {
+func damageLastFrameOfTwoWALs(t *testing.T, rowSize int) (s *testSite, index uint64) {
 	s = startSiteWithLongLog(t)
 	s.nodes[2].crash()
 	s.runFor(time.Second)
@@ -395,7 +395,7 @@ func damageLastFrameOfTwoWALs(t *testing.T) (s *testSite, index uint64) {
 	leader := s.nodes[0]
 	r := leader.manager.findReplica(0)
 	index = r.state.applied.Index + 1
-	leader.runOnLoop(leader.manager, func() { r.leadership.PutRow("hold", []byte{1}) })
+	leader.runOnLoop(leader.manager, func() { r.leadership.PutRow("hold", make([]byte, rowSize)) })
 	s.waitUntil(time.Second, "the write has committed", func() bool { return r.state.applied.Index == index })
 	damagedCount := 0
 	for _, node := range s.nodes[:2] {
@@ -414,8 +414,17 @@ func damageLastFrameOfTwoWALs(t *testing.T) (s *testSite, index uint64) {
 	return s, index
 }
 
+func TestDamageToTheLastFrameOfTwoWALsIsRepairedFromItsCopy(t *testing.T) {
+	s, index := damageLastFrameOfTwoWALs(t, 1)
+	s.startAll()
+	s.waitUntil(5*time.Second, "the shard has a leader", func() bool { return s.findLeader(0) != nil })
+	if _, hasRow := s.findLeader(0).manager.CloneCommittedRows(0).Get("hold"); !hasRow {
+		t.Errorf("the leader lacks the committed row of index=%d", index)
+	}
+}
+
 func TestDamageToTheLastFrameOfTwoWALsStopsTheShard(t *testing.T) {
-	s, index := damageLastFrameOfTwoWALs(t)
+	s, index := damageLastFrameOfTwoWALs(t, 64<<10) // The frame is too large for a copy.
 	s.startAll()
 	if s.runFor(5 * time.Second); s.findLeader(0) != nil {
 		t.Fatalf("the shard has a leader without an intact copy of index=%d", index)
@@ -430,7 +439,7 @@ func TestDamageToTheLastFrameOfTwoWALsStopsTheShard(t *testing.T) {
 // Without wal.bounds, a damaged last frame equals a torn write.
 func TestAssumptionTwoWALsWithoutLastFrameAndBoundsLoseACommit(t *testing.T) {
 	knownbug.ExpectFailure(t, "the leader lacks the committed row", func(t *testing.T) {
-		s, index := damageLastFrameOfTwoWALs(t)
+		s, index := damageLastFrameOfTwoWALs(t, 1)
 		for _, node := range s.nodes[:2] {
 			node.requireNoError(node.fs.Remove("wal.bounds"))
 		}

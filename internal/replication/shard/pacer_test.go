@@ -3,8 +3,6 @@ package shard
 import (
 	"testing"
 	"time"
-
-	"github.com/escrowd/escrowd/internal/storage/wal"
 )
 
 func TestPacingFollowsQueueingAndNotSlowness(t *testing.T) {
@@ -58,15 +56,15 @@ func TestPacedNodeSharesOneFlushAmongItsReplicas(t *testing.T) {
 	s := startTestSite(t, 3, 0)
 	s.writeInterval = 2 * time.Millisecond // Batches stay below unpacedBytes.
 	for _, node := range s.nodes {
-		node.maxDiskDelay = maxFlushInterval / wal.WritesPerFlush // The pacer limits the flushes, and the disk does not.
-		node.manager.config.Tuning.CheckpointBytes = 1 << 30      // A rotation of the WAL adds an fsync that is not paced.
+		node.maxDiskDelay = maxFlushInterval / 2             // The pacer limits the flushes, and the disk does not.
+		node.manager.config.Tuning.CheckpointBytes = 1 << 30 // A rotation of the WAL adds an fsync that is not paced.
 	}
 	s.runFor(500 * time.Millisecond)
 	manager, leadership := s.nodes[0].manager, s.nodes[0].writers[0].leadership
 	firstBatchCount, firstFsyncCount := leadership.GetProposedCount(), manager.GetCounters().Fsyncs
 	s.runFor(100 * maxFlushInterval)
 	batchCount, fsyncCount := leadership.GetProposedCount()-firstBatchCount, manager.GetCounters().Fsyncs-firstFsyncCount
-	if batchCount < 95 || batchCount > 102 || fsyncCount > 102*wal.WritesPerFlush {
+	if batchCount < 95 || batchCount > 102 || fsyncCount > 102*2 {
 		t.Errorf("batchCount=%d and fsyncCount=%d, expected about 100 batches and flushes", batchCount, fsyncCount)
 	}
 }

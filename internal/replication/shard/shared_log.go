@@ -104,7 +104,7 @@ func (m *ReplicaManager) measureFlush() {
 	if m.log.hasProgressed {
 		duration := m.clock - m.log.progressTime
 		m.log.flushDuration, m.log.sustainedFlushDuration = duration, min(duration, m.log.flushDuration)
-		m.log.pacer.recordLatency(duration / wal.WritesPerFlush)
+		m.log.pacer.recordLatency(duration)
 		m.log.progressTime, m.log.hasProgressed = m.clock, false
 	}
 }

@@ -58,13 +58,16 @@ func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) e
 		return err
 	}
 	m.log.wal = opened
-	if report.Corruption != nil {
+	switch {
+	case report.Corruption != nil:
 		failpoint.Count("corrupt_wal_suffix_dropped")
 		m.config.Logger.Error("the WAL is damaged; fetching its suffix from peers", "error", report.Corruption)
 		m.counters.Rebuilds++
 		m.markRecordsOutdated()
-	} else if report.TornTail {
+	case report.TornTail:
 		m.config.Logger.Warn("dropped an incomplete last write from the WAL")
+	case report.IsTailRestored:
+		m.config.Logger.Warn("restored an incomplete or damaged last write of the WAL from its copy")
 	}
 	return nil
 }

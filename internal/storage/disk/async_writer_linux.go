@@ -2,6 +2,7 @@ package disk
 
 import (
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"unsafe"
@@ -19,7 +20,7 @@ const (
 
 // controlBlock is struct iocb of linux/aio_abi.h on a little-endian machine.
 type controlBlock struct {
-	_               uint64
+	writeIndex      uint64 // aio_data, which the completion repeats
 	_               uint64
 	command         uint16
 	_               int16
@@ -34,12 +35,13 @@ type controlBlock struct {
 
 // completion is struct io_event.
 type completion struct {
-	_, _   uint64
-	result int64
-	_      int64
+	writeIndex uint64
+	_          uint64
+	result     int64
+	_          int64
 }
 
-// asyncWriter makes one write at a time to an O_DSYNC file through the kernel's asynchronous I/O. A
+// asyncWriter runs one writeGroup at a time on O_DSYNC files through the kernel's asynchronous I/O. A
 // goroutine waits for it in the network poller, so no thread blocks for the sync and none has to be
 // woken to take over its processor. journal/thread-wakeups.md has the gain.
 type asyncWriter struct {
@@ -47,11 +49,13 @@ type asyncWriter struct {
 	event           *os.File
 	eventDescriptor int
 
-	mutex   sync.Mutex
-	current durableWrite // Its data is nil while no write is in progress.
+	mutex sync.Mutex
+	// current is the latest group, and pendingCount the number of its writes that still need the context.
+	current      *writeGroup
+	pendingCount int
 	// These are fields so that their addresses are on the heap, where they do not move.
-	block        controlBlock
-	blockPointer *controlBlock
+	blocks        [maxConcurrentWrites]controlBlock
+	blockPointers [maxConcurrentWrites]*controlBlock
 }
 
 // newAsyncWriter returns nil if the kernel or a sandbox does not offer asynchronous I/O.
@@ -62,13 +66,13 @@ func newAsyncWriter() *asyncWriter {
 		return nil
 	}
 	writer.event = os.NewFile(uintptr(writer.eventDescriptor), "eventfd")
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&writer.context)), 0); errno != 0 {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, maxConcurrentWrites, uintptr(unsafe.Pointer(&writer.context)), 0); errno != 0 {
 		writer.event.Close()
 		return nil
 	}
 	poller, _ := writer.event.SyscallConn() // Fails only for a nil file.
 	// The poller is edge-triggered and every completion is an edge, so the counter is never read.
-	go func() { _ = poller.Read(writer.collectCompletion) }() // Returns at close.
+	go func() { _ = poller.Read(writer.collectCompletions) }() // Returns at close.
 	return writer
 }
 
@@ -81,70 +85,88 @@ func (w *asyncWriter) close() error {
 	return err
 }
 
-// submit reports false if the caller has to make a blocking write.
-func (w *asyncWriter) submit(write durableWrite) (isSubmitted bool) {
-	if w == nil || len(write.data) == 0 || len(write.data) > maxAsyncWriteSize {
+func needsBlockingWrite(write Write) bool {
+	return !write.File.(osFile).isSynchronous || len(write.Data) == 0 || len(write.Data) > maxAsyncWriteSize
+}
+
+// submit reports false if the caller has to make blocking writes.
+func (w *asyncWriter) submit(group *writeGroup) (isSubmitted bool) {
+	if w == nil || slices.ContainsFunc(group.writes, needsBlockingWrite) {
 		return false
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.current.data != nil {
+	if w.pendingCount > 0 {
 		return false
 	}
-	w.current = write
-	go w.runSubmission(write)
+	w.current, w.pendingCount = group, len(group.writes)
+	go w.runSubmission(group)
 	return true
 }
 
 // runSubmission can block without limit, on a frozen file system or behind its journal. So it runs off the event
 // loop, and not as a raw system call, which would stop every goroutine at the next garbage collection.
-func (w *asyncWriter) runSubmission(write durableWrite) {
-	err := write.file.runWithDescriptor("write", func(descriptor uintptr) error {
+func (w *asyncWriter) runSubmission(group *writeGroup) {
+	for index := w.submitFrom(group.writes, 0); index < len(group.writes); index++ {
+		go w.releaseWrite().runBlocking(index) // Also finds the error's cause.
+	}
+}
+
+// submitFrom fills the control blocks from index on, and returns how many of all writes the kernel has accepted. The
+// recursion keeps every descriptor valid until then.
+func (w *asyncWriter) submitFrom(writes []Write, index int) (acceptedCount int) {
+	if index == len(writes) {
+		count, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, w.context, uintptr(len(writes)), uintptr(unsafe.Pointer(&w.blockPointers)))
+		if errno != 0 {
+			return 0
+		}
+		return int(count)
+	}
+	write := writes[index]
+	_ = write.File.(osFile).runWithDescriptor("write", func(descriptor uintptr) error { // The blocking write reports a closed file.
 		w.mutex.Lock()
-		w.blockPointer, w.block = &w.block, controlBlock{
-			command: commandWrite, descriptor: uint32(descriptor),
-			address: uint64(uintptr(unsafe.Pointer(&write.data[0]))), size: uint64(len(write.data)), offset: write.offset,
+		w.blockPointers[index], w.blocks[index] = &w.blocks[index], controlBlock{
+			writeIndex: uint64(index), command: commandWrite, descriptor: uint32(descriptor),
+			address: uint64(uintptr(unsafe.Pointer(&write.Data[0]))), size: uint64(len(write.Data)), offset: write.Offset,
 			flags: flagSignalEvent, eventDescriptor: uint32(w.eventDescriptor),
 		}
 		w.mutex.Unlock()
-		if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&w.blockPointer))); errno != 0 {
-			return errno
-		}
+		acceptedCount = w.submitFrom(writes, index+1)
 		return nil
 	})
-	if err != nil {
-		w.takeCurrentWrite().runBlocking() // Also finds the error's cause.
-	}
+	return acceptedCount
 }
 
-func (w *asyncWriter) takeCurrentWrite() (write durableWrite) {
+// releaseWrite returns the group of a write that no longer needs the context.
+func (w *asyncWriter) releaseWrite() *writeGroup {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	write, w.current = w.current, durableWrite{}
-	return write
+	w.pendingCount--
+	return w.current
 }
 
-// collectCompletion ends the write in progress, if the kernel has. It never ends the poller's wait.
-func (w *asyncWriter) collectCompletion(uintptr) (isDone bool) {
-	var event completion
+// collectCompletions ends the writes that the kernel has ended. It never ends the poller's wait.
+func (w *asyncWriter) collectCompletions(uintptr) (isDone bool) {
+	var events [maxConcurrentWrites]completion
 	var noWait unix.Timespec
-	count, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, w.context, 0, 1,
-		uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&noWait)), 0)
-	if count != 1 {
-		return false
+	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, w.context, 0, maxConcurrentWrites,
+		uintptr(unsafe.Pointer(&events)), uintptr(unsafe.Pointer(&noWait)), 0)
+	if errno == 0 {
+		for _, event := range events[:count] {
+			w.releaseWrite().finishAsyncWrite(int(event.writeIndex), event.result)
+		}
 	}
-	w.takeCurrentWrite().finish(event.result)
 	return false
 }
 
-// finish takes the result of an asynchronous write: a byte count, or a negated error number.
-func (write durableWrite) finish(result int64) {
-	switch errno := syscall.Errno(-result); {
-	case result == int64(len(write.data)):
-		write.complete(nil)
+// finishAsyncWrite takes the result of an asynchronous write: a byte count, or a negated error number.
+func (group *writeGroup) finishAsyncWrite(index int, result int64) {
+	switch write, errno := group.writes[index], syscall.Errno(-result); {
+	case result == int64(len(write.Data)):
+		group.finishWrite(index, nil)
 	case result >= 0 || errno == syscall.EINTR || errno == syscall.EAGAIN:
-		go write.runBlocking() // The kernel restarts no asynchronous write. This also reports the cause of a short one.
+		go group.runBlocking(index) // The kernel restarts no asynchronous write. This also reports the cause of a short one.
 	default:
-		write.complete(&os.PathError{Op: "write", Path: write.file.Name(), Err: errno})
+		group.finishWrite(index, &os.PathError{Op: "write", Path: write.File.(osFile).Name(), Err: errno})
 	}
 }

@@ -43,7 +43,8 @@ func TestBlockedSubmissionStopsNoOtherGoroutine(t *testing.T) {
 	defer writeEnd.Close()
 	drainTimer := time.AfterFunc(timeout, func() { _, _ = io.CopyN(io.Discard, readEnd, maxAsyncWriteSize-1) })
 	results := make(chan error, 1)
-	if !writer.submit(durableWrite{file: osFile{File: writeEnd}, data: make([]byte, maxAsyncWriteSize), complete: func(err error) { results <- err }}) {
+	write := Write{File: osFile{File: writeEnd, isSynchronous: true}, Data: make([]byte, maxAsyncWriteSize)}
+	if !writer.submit(&writeGroup{writes: []Write{write}, complete: func(err error) { results <- err }}) {
 		t.Fatal("the write was not submitted")
 	}
 	if _, err := readEnd.Read(make([]byte, 1)); err != nil { // Waits until io_submit has begun.
@@ -64,7 +65,8 @@ func TestInterruptedWriteIsRepeated(t *testing.T) {
 		}
 		defer file.Close()
 		results := make(chan error, 1)
-		durableWrite{file: osFile{File: file}, data: []byte("frame"), complete: func(err error) { results <- err }}.finish(-int64(errno))
+		group := writeGroup{writes: []Write{{File: osFile{File: file}, Data: []byte("frame")}}, complete: func(err error) { results <- err }}
+		group.finishAsyncWrite(0, -int64(errno))
 		if err := <-results; !errors.Is(err, expected) {
 			t.Errorf("errno=%v: err=%v, expected %v", errno, err, expected)
 		}

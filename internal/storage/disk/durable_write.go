@@ -1,6 +1,14 @@
 package disk
 
-import "github.com/escrowd/escrowd/internal/base/failpoint"
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/escrowd/escrowd/internal/base/failpoint"
+)
+
+// maxConcurrentWrites is the most writes that one call of SubmitWrites takes.
+const maxConcurrentWrites = 2
 
 // AsyncExecutor is an Executor that can also wait for work that the kernel does by itself.
 type AsyncExecutor interface {
@@ -10,32 +18,54 @@ type AsyncExecutor interface {
 	TrackWork(done func(error)) (complete func(error))
 }
 
-// SubmitWrite submits WriteAndSync for a small, frequent overwrite, which need not sync earlier
-// writes. The caller must not change data until done runs.
-func SubmitWrite(executor Executor, file File, data []byte, offset int64, done func(error)) {
+// Write holds the arguments of WriteAndSync for a small, frequent overwrite, which need not sync earlier writes.
+type Write struct {
+	File   File
+	Data   []byte
+	Offset int64
+}
+
+func (write Write) runBlocking() error {
 	if failpoint.IsEnabled("missing_fsync") {
-		executor.Submit(func() error { _, err := file.WriteAt(data, offset); return err }, done)
-		return
+		_, err := write.File.WriteAt(write.Data, write.Offset)
+		return err
 	}
+	return WriteAndSync(write.File, write.Data, write.Offset)
+}
+
+// writeGroup calls complete after the last of its writes has ended.
+type writeGroup struct {
+	writes     []Write
+	errs       [maxConcurrentWrites]error
+	endedCount atomic.Int32
+	complete   func(error)
+}
+
+func (group *writeGroup) finishWrite(index int, err error) {
+	if group.errs[index] = err; int(group.endedCount.Add(1)) == len(group.writes) {
+		group.complete(errors.Join(group.errs[:]...))
+	}
+}
+
+func (group *writeGroup) runBlocking(index int) {
+	group.finishWrite(index, group.writes[index].runBlocking())
+}
+
+// SubmitWrites runs one or two writes to files of one FS concurrently, and calls done once all have ended. The caller
+// must not change their data until then.
+func SubmitWrites(executor Executor, done func(error), writes ...Write) {
+	group := &writeGroup{writes: writes, complete: done}
 	asyncExecutor, isAsync := executor.(AsyncExecutor)
-	realFile, isReal := file.(osFile)
+	realFile, isReal := writes[0].File.(osFile)
 	if !isAsync || !isReal {
-		executor.Submit(func() error { return WriteAndSync(file, data, offset) }, done)
+		for index, write := range writes {
+			executor.Submit(write.runBlocking, func(err error) { group.finishWrite(index, err) })
+		}
 		return
 	}
-	write := durableWrite{realFile, data, offset, asyncExecutor.TrackWork(done)}
-	if !realFile.writer.submit(write) {
-		go write.runBlocking()
+	if group.complete = asyncExecutor.TrackWork(done); !realFile.writer.submit(group) {
+		for index := range writes {
+			go group.runBlocking(index)
+		}
 	}
-}
-
-type durableWrite struct {
-	file     osFile
-	data     []byte
-	offset   int64
-	complete func(error)
-}
-
-func (write durableWrite) runBlocking() {
-	write.complete(WriteAndSync(write.file, write.data, write.offset))
 }

@@ -135,6 +135,19 @@ func (fs *MemoryFS) CloneSynced() *MemoryFS {
 	return clone
 }
 
+// CloneTorn is CloneSynced with what Crash may leave of each file's unsynced writes.
+func (fs *MemoryFS) CloneTorn(random *rand.Rand) *MemoryFS {
+	clone := fs.CloneSynced()
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(clone.files)) {
+		torn, original := clone.files[name], fs.durableFiles[name]
+		torn.current, torn.dirtySectors = original.current, original.dirtySectors // crash only reads them.
+		torn.crash(random)
+	}
+	return clone
+}
+
 // FlipBit durably inverts one bit of the byte at offset, which must be inside
 // the existing file name.
 func (fs *MemoryFS) FlipBit(name string, offset int64, bit int) {

@@ -9,11 +9,15 @@ import (
 )
 
 const (
-	// boundsName is a file of two blocks, which are overwritten in turn so that a torn write leaves the other.
-	boundsName       = "wal.bounds"
-	boundsMagic      = "ESWB"
-	boundsBlockCount = 2
-	boundsSize       = storage.FileHeaderSize + 16 + storage.ChecksumSize
+	// boundsName is a file of two slots, which are overwritten in turn so that a torn write leaves the other. A slot
+	// holds walBounds, and may continue with a copy of the frame after their lastSequence.
+	boundsName  = "wal.bounds"
+	boundsMagic = "ESWB"
+	boundsSize  = storage.FileHeaderSize + 16 + storage.ChecksumSize
+	slotCount   = 2
+	// slotSize is about the size at which a second copy of a frame takes as long as a second, consecutive write.
+	slotSize           = 64 << 10
+	maxCopiedFrameSize = slotSize - boundsSize
 )
 
 // walBounds is what a log must contain. The segments alone cannot show that: without its first ones a log looks
@@ -23,57 +27,30 @@ type walBounds struct {
 	lastSequence uint64
 }
 
-// boundsFile is the state of the file boundsName, which has one writer at a time. A WAL first writes it after its
-// first frame, so that an earlier build, which would not maintain it, never runs beside it. That write replaces the
-// file, because what an earlier process wrote to it may be readable without being durable.
-type boundsFile struct {
-	saved     walBounds // zero until the first write
-	nextBlock int
-	isWriting bool
-	file      disk.File // stays open, so that no flush waits for a free descriptor
+// encodeSlot returns the whole blocks of buffer that it has overwritten. nextFrame may be nil.
+func (bounds walBounds) encodeSlot(buffer, nextFrame []byte) []byte {
+	buffer = append(buffer[:0], storage.EncodeFileHeader(boundsMagic, storage.FormatVersion)...)
+	buffer = storage.ByteOrder.AppendUint64(storage.ByteOrder.AppendUint64(buffer, bounds.firstSegment), bounds.lastSequence)
+	return padToBlock(append(storage.AppendChecksum(buffer), nextFrame...))
 }
 
-func (b *boundsFile) closeFile() error { return closeOnce(&b.file) }
-
-func (bounds walBounds) encodeBlock() []byte {
-	block := disk.AllocateBlocks(disk.BlockSize)
-	copy(block, storage.AppendChecksum(storage.ByteOrder.AppendUint64(storage.ByteOrder.AppendUint64(
-		storage.EncodeFileHeader(boundsMagic, storage.FormatVersion), bounds.firstSegment), bounds.lastSequence)))
-	return block
+func padToBlock(data []byte) []byte {
+	return append(data, zeroBlocks[:disk.RoundUpToBlock(len(data))-len(data)]...)
 }
 
-func (bounds walBounds) replaceFile(fs disk.FS) error {
+// encodeFile returns the content of a file with bounds in each slot.
+func (bounds walBounds) encodeFile() []byte {
+	content := make([]byte, slotCount*slotSize)
+	for slot := range slices.Chunk(content, slotSize) {
+		bounds.encodeSlot(slot, nil)
+	}
+	return content
+}
+
+func replaceBoundsFile(fs disk.FS, content []byte) error {
 	return storage.ReplaceFile(fs, boundsName, boundsName+storage.TemporarySuffix, func(file disk.File) error {
-		return disk.WriteAndSync(file, slices.Repeat(bounds.encodeBlock(), boundsBlockCount), 0)
+		return disk.WriteAndSync(file, content, 0)
 	})
-}
-
-// readBounds returns the later of the intact blocks, or the zero value if the file does not exist.
-func readBounds(fs disk.FS) (loaded walBounds, err error) {
-	names, err := fs.List()
-	if !slices.Contains(names, boundsName) {
-		return walBounds{}, err
-	}
-	data, err := storage.ReadFile(fs, boundsName)
-	if err != nil {
-		return walBounds{}, err
-	}
-	for index := 0; index < boundsBlockCount && index*disk.BlockSize+boundsSize <= len(data); index++ {
-		stored := data[index*disk.BlockSize:][:boundsSize]
-		if _, err := storage.DecodeFileHeader(boundsName, boundsMagic, stored); errors.Is(err, storage.ErrUnsupportedVersion) {
-			return walBounds{}, err
-		} else if err != nil || !storage.HasValidChecksum(stored) {
-			continue
-		}
-		bounds := walBounds{storage.ByteOrder.Uint64(stored[storage.FileHeaderSize:]), storage.ByteOrder.Uint64(stored[storage.FileHeaderSize+8:])}
-		if bounds.firstSegment >= loaded.firstSegment && bounds.lastSequence >= loaded.lastSequence {
-			loaded = bounds
-		}
-	}
-	if loaded == (walBounds{}) {
-		return loaded, storage.NewCorruptionError(boundsName, "no intact block")
-	}
-	return loaded, nil
 }
 
 // checkLog returns ErrCorrupt unless a log that starts in firstSegment and ends with lastSequence covers bounds.
@@ -88,47 +65,53 @@ func (bounds walBounds) checkLog(firstSegment, lastSequence uint64) error {
 	return nil
 }
 
-// startBoundsWrite saves the current bounds, unless they are saved or a write is in progress.
-func (w *WAL) startBoundsWrite() {
-	if w.bounds.isWriting || w.err != nil || w.durableSequence == 0 {
-		return
-	}
-	firstIndex := slices.IndexFunc(w.segments, func(retained *segment) bool { return retained.number >= w.getRemovalLimit() })
-	next := walBounds{firstSegment: w.segments[firstIndex].number, lastSequence: w.durableSequence}
-	if next == w.bounds.saved {
-		return
-	}
-	w.bounds.isWriting = true
-	if w.bounds.file != nil {
-		offset := int64(w.bounds.nextBlock * disk.BlockSize)
-		disk.SubmitWrite(w.executor, w.bounds.file, next.encodeBlock(), offset, func(err error) { w.finishBoundsWrite(next, err) })
-		return
-	}
-	var file disk.File
-	w.executor.Submit(func() (err error) {
-		if err = next.replaceFile(w.fs); err == nil {
-			file, err = w.fs.OpenDirectFile(boundsName)
-		}
-		return err
-	}, func(err error) {
-		if err == nil {
-			w.bounds.file = file
-		}
-		w.finishBoundsWrite(next, err)
-	})
+// loadedBounds is the decoded file boundsName. Its lastSequence covers the copied frame.
+type loadedBounds struct {
+	walBounds
+	content []byte
+	// copiedFrame is the latest intact copy, or nil.
+	copiedFrame  []byte
+	copiedHeader frameHeader
 }
 
-func (w *WAL) finishBoundsWrite(written walBounds, err error) {
-	w.bounds.isWriting = false
-	if w.recordError(err); w.err == nil {
-		w.bounds.saved, w.bounds.nextBlock = written, (w.bounds.nextBlock+1)%boundsBlockCount
-		if w.unboundedBatch != nil {
-			w.syncCount++
-		}
-	} else {
-		w.recordError(w.bounds.closeFile()) // It may have been opened after Close.
+// readBounds returns the zero value if the file does not exist.
+func readBounds(fs disk.FS) (loaded loadedBounds, err error) {
+	names, err := fs.List()
+	if !slices.Contains(names, boundsName) {
+		return loadedBounds{}, err
 	}
-	w.startBoundsWrite()
-	w.maintainSegments()
-	w.completeBoundedBatch()
+	if loaded.content, err = storage.ReadFile(fs, boundsName); err != nil {
+		return loadedBounds{}, err
+	}
+	storedSlotSize := slotSize
+	if len(loaded.content) <= slotCount*disk.BlockSize {
+		storedSlotSize = disk.BlockSize // Disk format 5.
+	}
+	for slot := range slices.Chunk(loaded.content, storedSlotSize) {
+		if err := loaded.mergeSlot(slot); errors.Is(err, storage.ErrUnsupportedVersion) {
+			return loadedBounds{}, err
+		}
+	}
+	if loaded.walBounds == (walBounds{}) {
+		return loadedBounds{}, storage.NewCorruptionError(boundsName, "no intact slot")
+	}
+	return loaded, nil
+}
+
+// mergeSlot adds the intact parts of slot, and returns the error of its file header. Both bounds only ever rise.
+func (loaded *loadedBounds) mergeSlot(slot []byte) error {
+	_, err := storage.DecodeFileHeader(boundsName, boundsMagic, slot)
+	if err != nil || len(slot) < boundsSize || !storage.HasValidChecksum(slot[:boundsSize]) {
+		return err
+	}
+	lastSequence := storage.ByteOrder.Uint64(slot[storage.FileHeaderSize+8:])
+	if frame := slot[boundsSize:]; len(frame) >= frameHeaderSize {
+		header, payload, isIntact := decodeFrame(frame, storage.ByteOrder.Uint64(frame))
+		if isIntact && header.sequence == lastSequence+1 && header.sequence > loaded.copiedHeader.sequence {
+			loaded.copiedHeader, loaded.copiedFrame, lastSequence = header, frame[:frameHeaderSize+len(payload)], header.sequence
+		}
+	}
+	loaded.firstSegment = max(loaded.firstSegment, storage.ByteOrder.Uint64(slot[storage.FileHeaderSize:]))
+	loaded.lastSequence = max(loaded.lastSequence, lastSequence)
+	return nil
 }

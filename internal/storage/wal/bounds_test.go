@@ -44,21 +44,56 @@ func zeroFrom(t *testing.T, fs disk.FS, firstSegment uint64, offset int64) {
 	}
 }
 
-func TestWALReportsZerosUpToItsEnd(t *testing.T) {
-	for _, isReplicated := range []bool{false, true} {
-		fs := disk.NewMemoryFS()
-		log := requireWAL(t, fs, Options{SegmentSize: 7 * disk.BlockSize, KeepValidPrefix: isReplicated}, nil)
-		for index := range 12 {
-			record := log.appendRecord([]byte{byte(index)})
-			offset := log.findSegment(record.segment).length
-			var damaged *disk.MemoryFS
-			log.Flush(func(error) { damaged = fs.Clone() }) // The moment of the acknowledgement.
-			log.executor.Drain()
-			zeroFrom(t, damaged, record.segment, offset)
-			if _, err := openTestWAL(damaged, Options{}); !errors.Is(err, storage.ErrCorrupt) {
-				t.Fatalf("isReplicated=%t index=%d: err=%v, expected ErrCorrupt", isReplicated, index, err)
+// Zeros over the last frame alone are repaired if it has a copy. Any others are reported.
+func TestWALRepairsOrReportsZerosUpToItsEnd(t *testing.T) {
+	const largestCopiedSize = maxCopiedFrameSize - frameHeaderSize - 3 // The record's size takes 3 bytes.
+	fs := disk.NewMemoryFS()
+	log := requireWAL(t, fs, Options{SegmentSize: 7 * disk.BlockSize}, nil)
+	var records []walRecord
+	var offsets []int64
+	for index, size := range []int{1, 1, 1, 1, 1, 1, 9000, largestCopiedSize, largestCopiedSize + 1, 1, 1, 1} {
+		records = append(records, log.appendRecord(bytes.Repeat([]byte{byte(index + 1)}, size)))
+		offsets = append(offsets, log.findSegment(records[index].segment).length)
+		var damaged *disk.MemoryFS
+		log.Flush(func(error) { damaged = fs.Clone() }) // The moment of the acknowledgement.
+		log.executor.Drain()
+		zeroFrom(t, damaged, records[index].segment, offsets[index])
+		if index > 0 && size <= largestCopiedSize {
+			repaired := damaged.Clone()
+			if recovery := requireWAL(t, repaired, Options{}, records).recovery; !recovery.IsTailRestored {
+				t.Fatalf("index=%d: recovery=%+v, expected IsTailRestored", index, recovery)
+			}
+			repaired.Crash(storagetest.NewRandom(index))
+			storagetest.RequireNoError(t, repaired.Remove(boundsName))
+			requireWAL(t, repaired, Options{}, records)
+			zeroFrom(t, damaged, records[index-1].segment, offsets[index-1])
+		}
+		if _, err := openTestWAL(damaged, Options{}); !errors.Is(err, storage.ErrCorrupt) {
+			t.Fatalf("index=%d: err=%v, expected ErrCorrupt", index, err)
+		}
+	}
+}
+
+func TestWALReadsBothBlocksOfDiskFormat5(t *testing.T) {
+	older, newer := walBounds{1, 5}.encodeSlot(nil, nil), walBounds{1, 6}.encodeSlot(nil, nil)
+	for _, content := range [][]byte{slices.Concat(older, newer), slices.Concat(newer, older)} {
+		fs, records := createSmallLog(t)
+		storagetest.RequireNoError(t, replaceBoundsFile(fs, content))
+		for operationCount, isFlushed := 0, false; !isFlushed; operationCount++ {
+			converted := fs.Clone()
+			converted.HaltAfter(operationCount)
+			if log, err := openTestWAL(converted, Options{}); err == nil {
+				log.Append([]byte("record"))
+				isFlushed = log.flushAndWait() == nil
+			}
+			converted.Crash(storagetest.NewRandom(operationCount))
+			if log, err := openTestWAL(converted, Options{}); err != nil || !hasRecordPrefix(log.replayed, records) {
+				t.Fatalf("operationCount=%d: replayed %d of %d records, err=%v", operationCount, len(log.replayed), len(records), err)
 			}
 		}
+		zeroFrom(t, fs, 3, getTestFrameOffset(5))
+		_, err := openTestWAL(fs, Options{})
+		storagetest.RequireError(t, err, storage.ErrCorrupt)
 	}
 }
 
@@ -89,8 +124,9 @@ func TestWALRepairDeletesNoFrame(t *testing.T) {
 
 // FuzzReadBounds requires that no content of the file makes an intact log lose a record.
 func FuzzReadBounds(f *testing.F) {
-	f.Add(walBounds{1, 6}.encodeBlock())
-	f.Add(slices.Concat(make([]byte, disk.BlockSize), walBounds{1, 7}.encodeBlock()[:boundsSize]))
+	f.Add(walBounds{1, 6}.encodeSlot(nil, nil))
+	f.Add(walBounds{1, 5}.encodeSlot(nil, encodeTestFrame(6, appendRecord(nil, []byte{5}))))
+	f.Add(slices.Concat(make([]byte, disk.BlockSize), walBounds{1, 7}.encodeSlot(nil, nil)[:boundsSize]))
 	f.Add([]byte{})
 	original, records := createSmallLog(f)
 	f.Fuzz(func(t *testing.T, content []byte) {

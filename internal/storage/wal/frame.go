@@ -33,14 +33,14 @@ func decodeFrameHeader(data []byte, segment uint64) (frameHeader, bool) {
 	return frameHeader{segment, storage.ByteOrder.Uint64(data[8:]), storage.ByteOrder.Uint64(data[16:]), storage.ByteOrder.Uint32(data[24:])}, true
 }
 
-// getPayload reports whether data, which starts with h, holds the intact payload.
-func (h frameHeader) getPayload(data []byte) ([]byte, bool) {
-	data = data[frameHeaderSize:]
-	if h.payloadSize > uint64(len(data)) {
-		return nil, false
+// decodeFrame reports whether data starts with an intact frame of segment.
+func decodeFrame(data []byte, segment uint64) (header frameHeader, payload []byte, isIntact bool) {
+	header, isIntact = decodeFrameHeader(data, segment)
+	if !isIntact || header.payloadSize > uint64(len(data)-frameHeaderSize) {
+		return frameHeader{}, nil, false
 	}
-	payload := data[:h.payloadSize]
-	return payload, storage.ComputeChecksum(payload) == h.payloadChecksum
+	payload = data[frameHeaderSize:][:header.payloadSize]
+	return header, payload, storage.ComputeChecksum(payload) == header.payloadChecksum
 }
 
 func appendRecord(payload, record []byte) []byte {

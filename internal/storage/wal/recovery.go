@@ -17,6 +17,8 @@ type Recovery struct {
 	// TornTail reports that an incomplete last flush was dropped. Corruption of
 	// a last flush that the file boundsName does not cover is indistinguishable from that.
 	TornTail bool
+	// IsTailRestored reports that a torn or damaged frame was replaced by its copy in the file boundsName.
+	IsTailRestored bool
 	// Corruption wraps ErrCorrupt if records that had been durable are damaged or missing.
 	Corruption error
 }
@@ -26,7 +28,7 @@ type Recovery struct {
 type walScanner struct {
 	replay   func(segment uint64, record []byte) error
 	recovery Recovery
-	bounds   walBounds
+	bounds   loadedBounds
 
 	segments     []*segment // those that hold replayed frames
 	nextSequence uint64     // 0 until a frame is replayed
@@ -76,12 +78,27 @@ func (s *walScanner) scanSegment(fs disk.FS, number uint64) error {
 			return err
 		}
 	}
+	if copied := s.bounds.copiedHeader; s.bounds.copiedFrame != nil && copied.segment == number && copied.sequence == s.nextSequence {
+		s.recovery.IsTailRestored, end = true, disk.RoundUpToBlock(end)
+		data = overwriteBlocks(data, end, s.bounds.copiedFrame)
+		if end, err = s.replayFrames(number, version, data, end); err != nil {
+			return err
+		}
+	}
 	if end > start {
 		// size=0 keeps the file from being recycled: its header may have an earlier version.
 		s.segments, s.lastContent = append(s.segments, &segment{number: number, length: int64(end)}), data[:end]
 	}
 	s.classifyRemainder(number, data, end)
 	return nil
+}
+
+// overwriteBlocks writes frame and its padding to data at offset. It extends data if necessary.
+func overwriteBlocks(data []byte, offset int, frame []byte) []byte {
+	end := offset + disk.RoundUpToBlock(len(frame))
+	data = append(data, make([]byte, max(0, end-len(data)))...)
+	clear(data[offset+copy(data[offset:], frame) : end])
+	return data
 }
 
 // findFrameBoundary returns the first offset from minOffset at which a frame of
@@ -96,12 +113,8 @@ func findFrameBoundary(data []byte, version uint32, minOffset int) int {
 // replayFrames returns the frame boundary after the last frame that it replayed.
 func (s *walScanner) replayFrames(number uint64, version uint32, data []byte, offset int) (int, error) {
 	for {
-		header, isValid := decodeFrameHeader(data[offset:], number)
+		header, payload, isValid := decodeFrame(data[offset:], number)
 		if !isValid || !s.isNextFrame(header) {
-			return offset, nil
-		}
-		payload, isValid := header.getPayload(data[offset:])
-		if !isValid {
 			return offset, nil
 		}
 		s.nextSequence = header.sequence + 1
@@ -159,7 +172,7 @@ func (s *walScanner) classifyRemainder(number uint64, data []byte, end int) {
 func (s *walScanner) truncateLog(fs disk.FS, numbers []uint64) error {
 	if len(numbers) > 0 && numbers[0] < s.bounds.firstSegment {
 		// The bounds may be readable without being durable, and their predecessor requires that segment.
-		if err := s.bounds.replaceFile(fs); err != nil {
+		if err := replaceBoundsFile(fs, s.bounds.content); err != nil {
 			return err
 		}
 	}

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// WritesPerFlush is the number of consecutive synced writes that a flush waits for.
-	WritesPerFlush = 2
-
 	defaultSegmentSize = 8 << 20
 	// maxSpareBatchCount covers the batch that is being written and the open one.
 	maxSpareBatchCount = 2
@@ -38,10 +35,6 @@ type Options struct {
 
 // WAL is a segmented write-ahead log with group commit. The records of one
 // write are atomic. After any I/O error, every Flush fails.
-//
-// A flush writes its frame and then the file boundsName, which lets Open tell
-// damage to a completed flush from a torn write. The two writes must not overlap:
-// a torn frame would then count as damage.
 type WAL struct {
 	fs          disk.FS
 	executor    disk.Executor
@@ -64,7 +57,6 @@ type WAL struct {
 
 	durableSequence uint64 // of the last frame that this WAL has written, or 0
 	bounds          boundsFile
-	unboundedBatch  *batch // durable, but its callbacks wait for bounds
 
 	writtenSize  int64
 	retainedSize int64 // caches computeRetainedSize
@@ -180,7 +172,7 @@ func (w *WAL) Rotate() {
 func (w *WAL) RemoveSegmentsBefore(number uint64) {
 	w.removalLimit = max(w.removalLimit, number)
 	w.retainedSize = w.computeRetainedSize()
-	w.startBoundsWrite()
+	w.startWrite()
 	w.maintainSegments()
 }
 
@@ -230,86 +222,4 @@ func (w *WAL) getOpenBatch() *batch {
 	open.segment = w.appendSegment
 	w.batches = append(w.batches, open)
 	return open
-}
-
-// startWrite submits the oldest batch, if a flush is waiting for it.
-func (w *WAL) startWrite() {
-	if w.isWriting || !slices.ContainsFunc(w.batches, func(b *batch) bool { return len(b.callbacks) > 0 }) {
-		return
-	}
-	oldest := w.batches[0]
-	hasFrame, target := w.err == nil && oldest.hasFrame(), w.findSegment(oldest.segment)
-	if hasFrame && target == nil {
-		return // The completion of its preparation calls startWrite again.
-	}
-	w.batches = slices.Delete(w.batches, 0, 1)
-	w.isWriting = true
-	if !hasFrame {
-		w.executor.Submit(func() error { return nil }, func(err error) { w.finishWrite(oldest, err) })
-		return
-	}
-	blocks, offset := w.writer.buildBlocks(oldest.segment, oldest.payload), target.length
-	w.reserveFrame(target, int64(len(blocks)))
-	disk.SubmitWrite(w.executor, target.file, blocks, offset, func(err error) { w.finishWrite(oldest, err) })
-}
-
-func (w *WAL) reserveFrame(target *segment, frameSize int64) {
-	target.length += frameSize
-	w.writtenSize += frameSize
-	if target.number >= w.removalLimit {
-		w.retainedSize += frameSize
-	}
-	// Rotate before a similar frame would extend the file. If the next segment is
-	// not ready, extending this one is faster than waiting for it.
-	if target.number == w.appendSegment && target.length+2*frameSize > target.size && w.findSegment(target.number+1) != nil {
-		w.Rotate()
-	}
-}
-
-func (w *WAL) finishWrite(written *batch, err error) {
-	w.recordError(err)
-	isDurable := w.err == nil && written.hasFrame()
-	if isDurable {
-		w.durableSequence = w.writer.nextSequence - 1
-		w.syncCount++
-	}
-	if isDurable && written.segment != w.durableSegment {
-		w.durableSegment = written.segment
-		for _, earlier := range w.segments {
-			if earlier.number < written.segment {
-				w.recordError(earlier.closeFile())
-			}
-		}
-		w.maintainSegments()
-	} else if w.getFillTarget() > w.filling.filledSize {
-		w.maintainSegments()
-	}
-	if isDurable {
-		w.unboundedBatch = written
-		w.startBoundsWrite()
-		w.completeBoundedBatch()
-	} else {
-		w.completeBatch(written)
-	}
-}
-
-func (w *WAL) completeBoundedBatch() {
-	if written := w.unboundedBatch; written != nil && (w.err != nil || w.bounds.saved.lastSequence == w.durableSequence) {
-		w.unboundedBatch = nil
-		w.completeBatch(written)
-	}
-}
-
-func (w *WAL) completeBatch(written *batch) {
-	// isWriting is still set, so flushes made by the callbacks share one write.
-	for _, done := range written.callbacks {
-		done(w.err)
-	}
-	if cap(written.payload) <= maxRetainedBufferSize && len(w.spareBatches) < maxSpareBatchCount {
-		clear(written.callbacks)
-		written.payload, written.callbacks = written.payload[:0], written.callbacks[:0]
-		w.spareBatches = append(w.spareBatches, written)
-	}
-	w.isWriting = false
-	w.startWrite()
 }

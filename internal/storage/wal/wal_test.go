@@ -73,7 +73,7 @@ func createSmallLog(t testing.TB) (fs *disk.MemoryFS, records []walRecord) {
 		records = append(records, log.appendRecord([]byte{byte(index)}))
 		storagetest.RequireNoError(t, log.flushAndWait())
 	}
-	storagetest.RequireNoError(t, walBounds{firstSegment: 1, lastSequence: 5}.replaceFile(fs))
+	storagetest.RequireNoError(t, replaceBoundsFile(fs, walBounds{firstSegment: 1, lastSequence: 5}.encodeFile()))
 	return fs, records
 }
 
@@ -278,9 +278,6 @@ func FuzzOpenWAL(f *testing.F) {
 		f.Add(isAligned, payload, encodeTestFrame(2, payload))
 		f.Add(isAligned, payload, encodeTestFrame(3, payload))
 		f.Add(isAligned, []byte{0xff}, []byte{})
-	}
-	padToBlock := func(data []byte) []byte {
-		return append(data, make([]byte, disk.RoundUpToBlock(len(data))-len(data))...)
 	}
 	f.Fuzz(func(t *testing.T, isAligned bool, payload, remainder []byte) {
 		fs, options := disk.NewMemoryFS(), Options{SegmentSize: disk.BlockSize, KeepValidPrefix: true}
