@@ -27,6 +27,8 @@ func (s *supervisor) checkHandOver() {
 		}
 		s.handOverTarget = 0
 		r.raft.AbortTransfer()
+	} else if s.handOverTarget != 0 {
+		r.raft.TransferLeadership(s.handOverTarget) // The library abandons it after a fixed time, which slow disks exceed.
 	}
 	successor, fasterSuccessor := s.selectSuccessor(), s.selectFasterSuccessor()
 	switch {
@@ -39,11 +41,12 @@ func (s *supervisor) checkHandOver() {
 	}
 }
 
-// shouldReturnLeadership is false while commits are slow: the hand-over would stop the shard for seconds, and could fail and repeat.
+// shouldReturnLeadership is false while commits are too slow for the timeout to follow them: the hand-over would stop the
+// shard for seconds, and could fail and repeat.
 func (s *supervisor) shouldReturnLeadership(successor group.MemberID) bool {
 	r := s.replica
 	return successor.GetNode() == r.getPreferredLeader() && s.getFollower(successor).currentTicks >= stableTicks &&
-		s.isFitToLead(s.getFollower(successor)) && s.commits.getCurrentSummary().Median < handOverTimeout
+		s.isFitToLead(s.getFollower(successor)) && s.commits.getCurrentSummary().UpperQuartile < handOverTimeout
 }
 
 // listSuccessors returns the voters that could lead at once, the most preferred first.
