@@ -165,7 +165,7 @@ func TestKnownBugHaltAfterAFalseVouchOutlastsTheDivergedDisk(t *testing.T) {
 	knownbug.ExpectFailure(t, "halted: another history", func(t *testing.T) {
 		s := startSiteAfterFalseVouch(t)
 		s.waitForCommit(2*time.Second, 0)
-		s.runFor(time.Second)
+		s.runFor(2 * time.Second) // The new history outgrows the lost one, which selects the message of the halt.
 		for _, node := range s.nodes {
 			node.crash() // No quorum has a proof, so none resumes before node 0 has responded.
 		}
