@@ -1,7 +1,5 @@
 # The commit path
 
-**The concurrent copy is only in `8f64394a`.** `f305f244` reverts it, because [hand-overs on slow disks](#why-it-is-reverted) got worse.
-
 All figures are from 18 cores of a 32-core virtual machine that other jobs shared, with three nodes on its one ext4 disk.
 
 ## Problem
@@ -39,19 +37,22 @@ The bare job's requests go directly to their leader, while `light-load` has hash
 
 Its tests simulate a power loss before and after every sync of a direct file, and then damage each file in turn. They caught all four mutants.
 
-### Why it is reverted
+A second model reviewed the change for power losses, damage, frozen file systems, and hosts without `O_DIRECT` or asynchronous I/O, and found no fault.
+**Cost:** a frame of up to 64 KiB is written twice, where its bounds took one block.
 
-Failures in 20 other seeds of three tests of `replication/shard`:
+### It exposed two faults of hand-overs
 
-| Test | Consecutive writes | Concurrent copy |
-| --- | --- | --- |
-| `TestLeadershipReturnsOnlyAfterSlowDisksHaveRecovered` | 0 | 6 |
-| `TestDrainedLeaderWaitsForTheFlushesOfItsSuccessor` | 3 | 12 |
-| `TestKnownBugHaltAfterAFalseVouchOutlastsTheDivergedDisk` | 7 | 3 |
+The copy was first reverted, because two tests of `replication/shard` failed on more seeds. **Wrong guess: a shorter flush can only help the timeouts.**
 
-**Wrong guess: a shorter flush can only help the timeouts.** All three passed with the copy on an earlier tree, with their one seed. The causes were not traced.
-The first may be `shouldReturnLeadership`: writes of 0 to 400 ms now give a median commit near its threshold of 200 ms. The second fails without the copy
-too, so drains on disks of 400 ms are already unreliable.
+| Seeds that fail | Consecutive writes | Concurrent copy | With the fixes |
+| --- | --- | --- | --- |
+| `TestDrainedLeaderWaitsForTheFlushesOfItsSuccessor` | 3 of 20 | 23 of 40 | 0 of 200 |
+| `TestLeadershipReturnsOnlyAfterSlowDisksHaveRecovered` | 0 of 20 | 14 of 40 | 0 of 200 |
+
+- **The Raft library abandons a transfer after a fixed number of ticks**, which a message trace showed: the successor acknowledged the last entry, and
+  was never told to campaign. The leader blocked its proposals until its own, longer timeout, and tried again. It now renews the transfer at each tick.
+- **A return of leadership began while its timeout was capped.** Its condition used the median of the commits' samples, and the timeout their upper quartile. A sample is
+  a wait's age at a tick, so the median is about half the wait. Both now use the upper quartile.
 
 ## Remaining bottlenecks
 
@@ -69,10 +70,9 @@ Shares of the nodes' CPU with the concurrent copy, from one `perf record` each:
 
 ## What to build next
 
-1. Make the two hand-over tests pass on every seed, and restore the copy.
-2. Let one goroutine own an epoll instance with the peer links, the client sockets and the disk's completions, as the bare job does. The scheduler and
+1. Let one goroutine own an epoll instance with the peer links, the client sockets and the disk's completions, as the bare job does. The scheduler and
    its monitor are 40% of a lightly loaded node, and moving only the peer links would leave a hand-off for each response. Submissions must stay off that
    goroutine and out of raw system calls, because [a frozen file system](frozen-file-systems.md) blocks them.
-3. Send a follower's acknowledgements before it applies entries. `Engine.Advance` sends all packets last.
-4. For batches, pass each 4,096 queued index entries to a goroutine that every lookup waits for, which keeps results deterministic. Hash a key's leading
+2. Send a follower's acknowledgements before it applies entries. `Engine.Advance` sends all packets last.
+3. For batches, pass each 4,096 queued index entries to a goroutine that every lookup waits for, which keeps results deterministic. Hash a key's leading
    control character into the low bits only, so that an id and its refusal marker share one cache miss. Neither gain has been measured.
