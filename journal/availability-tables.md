@@ -59,24 +59,53 @@ In the sixth, which had them, 0.9% of the reads failed, and the only failed trie
 - At 3,000 a second, one run served every read, with a p50 of 2.4 ms against 0.7. Peer messages rose from 13,400 to 26,300 a second, and the grants' p99 from 18 to 106 ms.
   Over half of the nodes loaded their tables during that phase, by a mistake of the benchmark.
 
+## The cost of idle polls
+
+Each poll of a shard committed an empty entry, to prove that its leader was current: six synced writes, at the same instant for all shards of a site.
+
+| Option | Verdict |
+| --- | --- |
+| Date a page by the last heartbeat that a quorum has acknowledged | Chosen. It costs no message. A follower holds its response for up to a tick, so an idle shard's figures are up to 200 ms older |
+| Send heartbeats for each poll, as Raft's ReadIndex does | Rejected: it saves the writes, but not the four messages |
+| Rely on the followers' election timeout as a lease | Rejected: a closed connection or a hand-over ends that early |
+| A site's table responds after its next poll of the shards | Chosen, to win those 200 ms back. The two intervals used to add up |
+| Poll the sites every 100 ms instead | Rejected: overlapping requests would send each change twice |
+| Nodes poll every 200 ms, and not 100 | Chosen. With both changes, idle shards allow round trips of 380 ms before a read waits, and busy ones 600. It was 500 for both |
+
+**Wrong guess: the commits were most of the CPU time.** On 40 nodes and four busy cores, polling took 0.52 cores and 1,800 messages/s with them, and 0.46 and 1,300 without (one run each).
+The rest is about 350 µs of wake-ups per message, and the nodes' polls were 800 of those messages.
+
+## Cold loads
+
+Five aggregators on four busy cores loaded 130,000 pools. Nearly all of the time went to allocation: a part had 128 bytes with pointers, each new one copied its row's others, and pages grew by `append`.
+Parts now have 64 bytes and no pointers, in chunks, and a sum is found by a hash and added without copies.
+
+| One run each | Before | After |
+| --- | --- | --- |
+| CPU-seconds of the load | 16 | 9 |
+| Failed reads, of the 360 in the first 6 s | 195 | 5 |
+| Grant p99 in the first 3 s; in the next 3 s, ms | 561; 100 | 399; 11 |
+
+Reading single pools from all shards while the table loads was rejected. For a crowd, it is the old design's overload, at the worst time.
+
 ## Change rate
 
-This is calculated, for 1,000,000 attempts/s on 130,000 pools and 200 nodes of two cores. Pages merge a pool's changes, so the pool count bounds each link.
+`go test ./internal/server/poolview -run NONE -bench ChangedRow -cpu 1` gave these costs per row, in three runs on a busy machine. The rates are calculated, for
+1,000,000 attempts/s on 130,000 pools and 200 nodes of two cores. Pages merge a pool's changes, so the pool count bounds each link.
 
-| Link | Rows/s | Cost at an assumed 1 to 2 µs and 60 bytes per row |
-| --- | --- | --- |
-| Shards to their aggregator, with the rows that decay | 300,000 | 0.3 to 0.6 cores |
-| Five sites to an aggregator | 1,000,000 to 1,500,000 | 1 to 3 cores |
-| Into each node | 500,000 | 0.5 to 1 core; 30 MB/s |
-| An aggregator to 40 nodes | 20,000,000 | 1.2 GB/s, encoded on one node |
+| Step | ns per row | Rows/s | Cores |
+| --- | --- | --- | --- |
+| An aggregator decodes and sums its shards and five sites | 546 to 567 | 1,200,000 | 0.7 |
+| It encodes pages for 40 nodes | 112 to 118 | 26,000,000 | 3.0, and 1.2 GB/s |
+| Each node decodes and copies | 743 to 774 | 650,000 | 0.5 |
 
-**So this design does not reach that load.** The last row is over ten times too much. These steps are not built:
+**So this design does not reach that load.** A link between sites also carries only one page of 15,000 rows per round trip, half of what is needed.
 
-1. Fan out by a tree of degree 6. A copy can already be followed, so it needs only routing, and adds up to 100 ms of age.
-2. Keep rows encoded in pages and copies, and decode one at its read. Each hop is then a hash lookup and a copy of about 45 bytes.
-3. Send the time of a rate or a credit, and let the reader decay it, so that a pool is sent only when it changes.
-
-Dividing the pools among eight aggregators would also do, but multiplies the polls and the shards' empty commits by eight.
+| Option, not built | Why not |
+| --- | --- |
+| Fan out by a tree of degree 6 | It leaves 1.2 cores at the aggregator and 0.5 to 1 at each node, of two that also sell. Each level adds a poll interval to the age, and a parent's failure causes snapshots below it |
+| Divide the pools among eight aggregators | Each node still copies every row, and polls eight times as often |
+| Copy only the rows that a node reads | The right direction: a node would get 650,000 rows a second to serve 5,000 reads. But each row then needs its own age, and messages follow the reads again |
 
 ## What went wrong
 
@@ -85,6 +114,7 @@ Dividing the pools among eight aggregators would also do, but multiplies the pol
 - The checker's bounds on a pool's allocation net a grant against a release of the same tick, but a sum over shards can see either alone. It now keeps both directions.
 
 - Callers shared a list's body only for 100 ms or one revision. On a slow machine 100 stalled readers of one list thus held 100 copies, and got `503`. Unsent lists are now shared by content.
+- A page's size estimate omitted the id of a pool's last close call. With long ids, a page of closed pools could exceed the limit of a packet, so that no table would load.
 - A relayed read's success was the proxy's proof of a token, which a token for only some pools would also have passed. The proxy now asks the route of the changes.
 - `available_by_site` counted moving units in two sites. The excess now comes off the largest share.
 
@@ -92,7 +122,7 @@ The promise check finds 93 stale figures in its scenario `cuts` if the limit on 
 
 ## Costs
 
-- An aggregator keeps each shard's and each site's part of every pool, about 130 bytes each (calculated), beside two tables.
+- An aggregator keeps each shard's and each site's part of every pool, 64 bytes each, beside two tables.
 - A cold node loads all pools for its first read, and tries another site after one failure, to respond within 3 s if its whole site hangs.
 - A new pool's first status waits for the polls, and not for two round trips.
 - Behind a balancer that picks another node for each request, a proxy's table never stays current. It then limits its snapshots, and relays.

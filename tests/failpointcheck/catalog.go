@@ -76,6 +76,7 @@ var failpoints = []entry{
 	{"deleted_pool_is_leased", "testing/sim", "TestPoolThatWasDeletedBeforeGrowthIsNotFound"},
 	{"divergent_map_registered", "testing/sim", "TestDivergentConfigurationAddsNoShard"},
 	{"misrouted_id_executed", "testing/sim", "TestWrongLayoutOfAnAddedSiteGivesNoIDASecondHome"},
+	{"changes_without_leadership_proof", "testing/sim", "TestDeposedLeaderRenewsNoAge"},
 	{"partial_page_renews_age", "server/poolview", "TestUnfinishedPagesDoNotRenewTheAge"},
 	{"snapshot_keeps_old_rows", "server/poolview", "TestSnapshotDropsWhatAShardHasLost"},
 	{"read_ignores_map_version", "server/poolview", "TestOldConfigurationMakesReadsIncomplete"},

@@ -47,11 +47,19 @@ func (log *Log[T]) RecordChange(item *Item[T]) {
 	log.entries = append(log.entries, entry[T]{log.version, item})
 }
 
+func (log *Log[T]) listEntriesAfter(version uint64) []entry[T] {
+	return log.entries[sort.Search(len(log.entries), func(index int) bool { return log.entries[index].version > version }):]
+}
+
+// GetMaxChangeCount returns an upper bound on the items of RangeChanges.
+func (log *Log[T]) GetMaxChangeCount(version uint64) int {
+	return min(len(log.listEntriesAfter(version)), log.itemCount)
+}
+
 // RangeChanges yields each item whose last change is after version, oldest first. The log must not change meanwhile.
 func (log *Log[T]) RangeChanges(version uint64) iter.Seq[*Item[T]] {
 	return func(yield func(*Item[T]) bool) {
-		start := sort.Search(len(log.entries), func(index int) bool { return log.entries[index].version > version })
-		for _, entry := range log.entries[start:] {
+		for _, entry := range log.listEntriesAfter(version) {
 			if !entry.isSuperseded() && !yield(entry.item) {
 				return
 			}

@@ -9,7 +9,7 @@ type ChangePosition struct {
 	// Epoch identifies one term of a shard, or one table. A source starts a snapshot for any epoch but its own, which is never 0.
 	Epoch   uint64
 	Version uint64
-	// IsScanning is set while a shard has yet to send its pools from NextName on.
+	// IsScanning is set while a shard has yet to send its pools from NextName on, or a site's table has more pages.
 	IsScanning bool
 	NextName   string
 }

@@ -36,11 +36,16 @@ type UnconfirmedDecreases struct {
 // Merge combines the knowledge of two disjoint sets of shards.
 func (known KnownLimit) Merge(other KnownLimit) KnownLimit {
 	decreases := slices.Concat(known.UnconfirmedDecreases, other.UnconfirmedDecreases)
-	if other.Version > known.Version || other.Version == known.Version && other.Limit >= known.Limit {
+	if known.IsReplacedBy(&other) {
 		known = other
 	}
 	known.UnconfirmedDecreases = decreases
 	return known
+}
+
+// IsReplacedBy reports whether Merge takes the Version and Limit of other.
+func (known KnownLimit) IsReplacedBy(other *KnownLimit) bool {
+	return other.Version > known.Version || other.Version == known.Version && other.Limit >= known.Limit
 }
 
 // GetLimit returns the last known limit. A version can reach a shard through a third one, before the confirmation

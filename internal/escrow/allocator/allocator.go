@@ -37,6 +37,8 @@ type Log interface {
 	Propose()
 	GetProposedCount() uint64
 	GetCommittedCount() uint64
+	// GetHeartbeatQuorumTime returns a time at which no later leader had been elected.
+	GetHeartbeatQuorumTime() (quorumTime time.Duration, isFound bool)
 }
 
 // Caller says where a response goes.

@@ -3,15 +3,18 @@ package allocator
 import (
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
 const (
 	// decayInterval is how often a pool counts as changed while it has a figure that changes with time alone.
-	decayInterval = 500 * time.Millisecond
+	decayInterval = time.Second
 	// minAttemptRate ends the exponential decay of a pool's rate.
 	minAttemptRate = 0.1
+	// maxHeartbeatAge exceeds two ticks: one between heartbeats, and one for which a follower can hold its response.
+	maxHeartbeatAge = 220 * time.Millisecond
 )
 
 // recordActivity reports attempts that change no counter, such as those on a sold-out pool.
@@ -39,13 +42,29 @@ func (reporter *reporter) executeReadChanges(current *call) {
 		// The scan sees only committed pools, so it starts after this response, which waits for all earlier changes.
 		page.Next, page.HasMore = protocol.ChangePosition{Epoch: reporter.epoch, Version: reporter.ledger.TrackChanges().GetVersion(), IsScanning: true}, true
 	}
+	page.Sites[0].AgeMillis = reporter.proveLeadership().Milliseconds()
 	reporter.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Changes: page}})
+}
+
+// proveLeadership returns the age, rounded up, of a proof that this shard had no later leader. If no commit is due anyway
+// it uses the heartbeats, so that the polls of an idle shard write nothing.
+func (reporter *reporter) proveLeadership() (age time.Duration) {
+	if failpoint.IsEnabled("changes_without_leadership_proof") {
+		return 0
+	}
+	provenAt, isProven := reporter.Log.GetHeartbeatQuorumTime()
+	if age = reporter.now.Monotonic - provenAt; isProven && age <= maxHeartbeatAge && !reporter.leases.PrecedesSuspend(provenAt) && !reporter.outbox.needsBatch() {
+		return age + time.Millisecond
+	}
+	reporter.outbox.RequireNewEntry()
+	return 0
 }
 
 func (reporter *reporter) addScannedPools(page *protocol.ChangePage) (isFinished bool) {
 	if !page.Next.IsScanning {
 		return true
 	}
+	page.Pools = make([]protocol.PoolFigures, 0, poolsPerPage)
 	for account := range reporter.ledger.RangePools(page.Next.NextName) {
 		if len(page.Pools) == poolsPerPage {
 			page.Next.NextName = account.Name

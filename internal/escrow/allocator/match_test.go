@@ -54,6 +54,7 @@ func (shard *singleShard) CanPropose(time.Duration) bool                  { retu
 func (*singleShard) ConfirmDelivery(topology.ShardID, time.Duration) bool { return true }
 func (*singleShard) GetLeaderTerm(topology.ShardID) uint64                { return 1 }
 func (shard *singleShard) GetProposedCount() uint64                       { return shard.batchCount }
+func (*singleShard) GetHeartbeatQuorumTime() (time.Duration, bool)        { return 0, false }
 func (shard *singleShard) GetCommittedCount() uint64                      { return shard.batchCount }
 func (*singleShard) IsReachable(topology.ShardID) bool                    { return true }
 func (*singleShard) IsSuspected(topology.ShardID) bool                    { return false }

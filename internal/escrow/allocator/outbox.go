@@ -123,8 +123,8 @@ func (outbox *outbox) GetConfirmationTime() time.Duration {
 func (outbox *outbox) addResponse(caller Caller, response *protocol.Response) {
 	outbox.openResponses = append(outbox.openResponses, pendingResponse{caller, *response})
 	outbox.openItemCount++
-	// A retryable code claims nothing. During a cut, retries would otherwise fill the log.
-	if !response.Code.IsRetryable() {
+	// A retryable code claims nothing. During a cut, retries would otherwise fill the log. A page of changes states its own age.
+	if !response.Code.IsRetryable() && (response.Report == nil || response.Report.Changes == nil) {
 		outbox.RequireNewEntry()
 	}
 }

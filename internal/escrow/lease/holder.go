@@ -141,7 +141,7 @@ func (pool *Pool) GetMaxUnallocated(now, since time.Duration) int64 {
 	if failpoint.IsEnabled("instant_lease_reused") {
 		since = 0
 	}
-	if now < pool.GetExpiry(siteIndex) || (since <= bound.requestedAt && !pool.leader.precedesSuspend(bound.requestedAt)) {
+	if now < pool.GetExpiry(siteIndex) || (since <= bound.requestedAt && !pool.leader.PrecedesSuspend(bound.requestedAt)) {
 		return min(sum.GetMaxUnallocated(), bound.floor.GetMaxUnallocated())
 	}
 	return sum.GetMaxUnallocated()

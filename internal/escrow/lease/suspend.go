@@ -30,6 +30,7 @@ func (leader *Leader) ObserveClocks(monotonic time.Duration, wallMillis int64) {
 	detector.monotonic, detector.wall = monotonic, wall
 }
 
-func (leader *Leader) precedesSuspend(reading time.Duration) bool {
+// PrecedesSuspend reports whether the monotonic clock may have stopped since reading.
+func (leader *Leader) PrecedesSuspend(reading time.Duration) bool {
 	return reading < leader.suspendDetector.minRequestTime
 }

@@ -53,8 +53,8 @@ type envelope struct {
 }
 
 // raftMessage is a raftnode.Message with two more fields. Two uses are this package's:
-//   - Heartbeat: LogTerm is the term of the entry at Commit, or 0 if it has been compacted.
-//   - HeartbeatResponse: Reject means that the sender declines leadership.
+//   - Heartbeat: LogTerm is the term of the entry at Commit, or 0 if it has been compacted. Index is the leader's clock.
+//   - HeartbeatResponse: Reject means that the sender declines leadership. Index repeats that of the heartbeat.
 type raftMessage struct {
 	Type                                     raftnode.MessageType
 	Term, Index, LogTerm, Commit, RejectHint uint64

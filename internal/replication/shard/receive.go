@@ -95,7 +95,7 @@ func (r *replica) admitLeaderMessage(from group.MemberID, message *raftMessage) 
 	}
 	r.recordLeaderContact(from)
 	if message.Type == raftnode.Heartbeat {
-		r.reportedLatency = message.getHealth().Latency
+		r.reportedLatency, r.heartbeatIndex = message.getHealth().Latency, message.Index
 		return r.admitHeartbeat(message)
 	}
 	previous := group.Position{Term: message.LogTerm, Index: message.Index}

@@ -48,6 +48,8 @@ type replica struct {
 	probedFollower group.MemberID
 	// reportedLatency is this member's latency according to the last heartbeat.
 	reportedLatency latencySummary
+	// heartbeatIndex is the Index of that heartbeat, which its response repeats.
+	heartbeatIndex uint64
 
 	election      election
 	returnBackoff returnBackoff
@@ -101,10 +103,10 @@ func (r *replica) sendRaftMessage(to group.MemberID, message *raftMessage) {
 	case raftnode.Append:
 		r.limitAppend(message)
 	case raftnode.Heartbeat:
-		message.LogTerm = r.raft.GetTermAt(message.Commit)
+		message.LogTerm, message.Index = r.raft.GetTermAt(message.Commit), uint64(r.manager.now)
 		message.Health = &nodeHealth{Latency: r.supervisor.getFollower(to).writes.getCurrentSummary()}
 	case raftnode.HeartbeatResponse:
-		message.Reject, message.Health = r.isDecliningLeadership(), r.describeHealth()
+		message.Reject, message.Health, message.Index = r.isDecliningLeadership(), r.describeHealth(), r.heartbeatIndex
 	}
 	r.sendEnvelope(&envelope{To: to, Raft: message})
 }

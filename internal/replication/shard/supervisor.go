@@ -66,6 +66,8 @@ type follower struct {
 	writes       latencyMeter
 	// health is from the follower's last heartbeat response.
 	health nodeHealth
+	// heartbeatSentAt is the ReplicaManager.now of the last heartbeat that the follower has acknowledged, or 0.
+	heartbeatSentAt time.Duration
 	// fasterSince is the value of ReplicaManager.now since which isMuchFaster has held, or 0.
 	fasterSince time.Duration
 }
@@ -127,6 +129,7 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 	switch {
 	case message.Type == raftnode.HeartbeatResponse:
 		sender.isDeclining, sender.health = message.Reject, message.getHealth()
+		sender.recordHeartbeatResponse(message, r.manager.now)
 		if sender.match < s.previous.last {
 			// While probing, the library resends a full append for each response, and a follower that
 			// resumes responds to all the heartbeats of its pause at once.

@@ -41,7 +41,7 @@ func (aggregator *Aggregator) ReadSite(query *protocol.Query) protocol.Response 
 	case query.SumsAllSites:
 		return aggregator.makeResponse(&protocol.Report{Changes: aggregator.clusterTable.ReadChanges(*query.Since)})
 	default:
-		return aggregator.makeResponse(&protocol.Report{Changes: aggregator.siteTable.ReadChanges(*query.Since)})
+		return aggregator.makeResponse(&protocol.Report{Changes: aggregator.siteTable.readNextRound(*query.Since)})
 	}
 }
 

@@ -1,6 +1,7 @@
 package poolview
 
 import (
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -14,8 +15,8 @@ const (
 	remoteChangesTimeout = 1500 * time.Millisecond
 )
 
-// The intervals of these policies and of followerPolicy, and one inter-site round trip, add up to the age of a node's
-// figures, which must stay below maxStaleness.
+// The age of a shard's heartbeats, the interval of sitePolicy, nodePollInterval, and one inter-site round trip add up to
+// the age of a node's figures, which must stay below maxStaleness. Table.readNextRound hides the interval of shardPolicy.
 var (
 	shardPolicy = pollPolicy{interval: 200 * time.Millisecond, idleTimeout: aggregatorIdleTimeout, maxRequestCount: 1, failureTimeout: siteTimeout, maxLoadAttempts: 1}
 	sitePolicy  = pollPolicy{
@@ -26,7 +27,7 @@ var (
 // newSiteTable returns the table that sums the shards of one site.
 func newSiteTable(backend *MapTracker, siteIndex int) *Table {
 	table := newTable(shardPolicy)
-	table.writer = &rowSummer{rows: &table.rows, parts: map[*row][]rowPart{}}
+	table.writer = newRowSummer(table, false)
 	table.followMap(backend, coverShards, func(cluster *topology.Cluster) {
 		for index := len(table.sources); index < cluster.Sites[siteIndex].ShardCount; index++ {
 			table.sources = append(table.sources, &source{index: index, fetch: func(since protocol.ChangePosition) *protocol.ChangePage {
@@ -38,13 +39,27 @@ func newSiteTable(backend *MapTracker, siteIndex int) *Table {
 	return table
 }
 
+// readNextRound is ReadChanges after the next poll of every source, so that the page leaves while it is newest. A reader
+// that is behind does not wait.
+func (table *Table) readNextRound(since protocol.ChangePosition) *protocol.ChangePage {
+	receivedAt := time.Now()
+	if since.Epoch == table.epoch && !since.IsScanning {
+		table.waitUntil(receivedAt.Add(table.policy.interval*3/2), func() bool {
+			return !slices.ContainsFunc(table.sources, func(polled *source) bool { return !polled.isFailing && polled.lastSentAt.Before(receivedAt) })
+		})
+	}
+	page := table.readPage(since, receivedAt)
+	page.Next.IsScanning = page.HasMore
+	return page
+}
+
 // newClusterTable returns the table that sums ownSite, which is the site at ownSiteIndex, and the tables of all other sites.
 func newClusterTable(backend *MapTracker, ownSiteIndex int, ownSite *Table) *Table {
 	table := newTable(sitePolicy)
-	table.writer = &rowSummer{rows: &table.rows, parts: map[*row][]rowPart{}, sumsSites: true}
+	table.writer = newRowSummer(table, true)
 	table.followMap(backend, coverSites, func(cluster *topology.Cluster) {
 		for index := len(table.sources); index < len(cluster.Sites); index++ {
-			added := &source{index: index, siteName: cluster.Sites[index].Name, fetch: ownSite.ReadChanges}
+			added := &source{index: index, siteName: cluster.Sites[index].Name, fetch: ownSite.readNextRound}
 			if index != ownSiteIndex {
 				selector := newAggregatorSelector(cluster, index)
 				added.fetch = func(since protocol.ChangePosition) *protocol.ChangePage {

@@ -24,9 +24,11 @@ const (
 
 // testCluster holds scripted shard counters behind real aggregators, on synctest's clock.
 type testCluster struct {
-	layout     *topology.Cluster
-	roundTrip  time.Duration
-	mapVersion atomic.Uint32
+	layout    *topology.Cluster
+	roundTrip time.Duration
+	// shardAgeMillis is the age of each shard's proof of leadership.
+	shardAgeMillis int64
+	mapVersion     atomic.Uint32
 
 	mutex    sync.Mutex
 	counters map[topology.ShardID]map[string]protocol.PoolCounters
@@ -196,7 +198,7 @@ func (cluster *testCluster) readChanges(shard topology.ShardID, since protocol.C
 	if epoch := cluster.termCounts[shard] + 1; since.Epoch != epoch {
 		since = protocol.ChangePosition{Epoch: epoch}
 	}
-	page, isSent := &protocol.ChangePage{Next: since, Sites: []protocol.SiteCoverage{{IsComplete: true}}, HasFrozenShard: cluster.isFrozen}, map[string]bool{}
+	page, isSent := &protocol.ChangePage{Next: since, Sites: []protocol.SiteCoverage{{AgeMillis: cluster.shardAgeMillis, IsComplete: true}}, HasFrozenShard: cluster.isFrozen}, map[string]bool{}
 	for _, pool := range cluster.changedPools[shard][since.Version:] {
 		if page.HasMore = len(page.Pools) == testPageSize; page.HasMore {
 			break

@@ -13,9 +13,7 @@ const (
 	// These are the full pages that may be in progress. A view thus runs about 130 audits of single pools at once.
 	viewPageCount       = 8
 	aggregatorPageCount = 2 * viewPageCount
-	// namedPageCount is larger, since lists by name share the fetches of the site caches.
-	namedPageCount   = 64
-	viewQueueTimeout = time.Second
+	viewQueueTimeout    = time.Second
 	// aggregatorQueueTimeout leaves siteTimeout for the audit itself within siteAuditTimeout.
 	aggregatorQueueTimeout = 300 * time.Millisecond
 )

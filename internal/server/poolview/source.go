@@ -67,11 +67,12 @@ func (table *Table) startPoll(polled *source) {
 			table.recordFailure(polled, sentAt)
 		case page.IsLoading:
 			polled.failureCount, polled.isCurrent = 0, false
-			polled.isLoaded = polled.isLoaded && table.rows.byName.Len() > 0 // Readers of an empty table gain by waiting.
+			polled.isLoaded = polled.isLoaded && table.rows.log.GetVersion() > 0 // Readers of an empty table gain by waiting.
 		case page.Next.Epoch != polled.position.Epoch || page.Next.Version >= polled.position.Version:
 			table.applyPage(polled, page, sentAt)
 		}
-		if page != nil && !polled.isCurrent && table.isPolling.Load() {
+		isOverdue := page == nil && time.Since(sentAt) >= table.policy.interval
+		if (isOverdue || page != nil && !polled.isCurrent) && table.isPolling.Load() {
 			table.startPoll(polled)
 		}
 		table.updateCoverage()

@@ -12,6 +12,7 @@ import (
 const (
 	// maxPageBytes bounds a page of changes, by estimateSize.
 	maxPageBytes = 1 << 20
+	minRowSize   = 48
 	// loadingPageDelay is how long a request for changes waits for a table that is loading. It is below every request's timeout.
 	loadingPageDelay = 400 * time.Millisecond
 	// maxWaiterCount bounds the reads that wait for a newer reading of a loaded table. The others get incomplete figures at
@@ -170,7 +171,10 @@ func (table *Table) waitForReading(notBefore, deadline time.Time) {
 
 // ReadChanges returns the rows that have changed since a position. It waits briefly for a table that is loading.
 func (table *Table) ReadChanges(since protocol.ChangePosition) *protocol.ChangePage {
-	receivedAt := time.Now()
+	return table.readPage(since, time.Now())
+}
+
+func (table *Table) readPage(since protocol.ChangePosition, receivedAt time.Time) *protocol.ChangePage {
 	table.waitUntilLoaded(receivedAt.Add(loadingPageDelay))
 	table.mutex.RLock()
 	defer table.mutex.RUnlock()
@@ -182,6 +186,7 @@ func (table *Table) ReadChanges(since protocol.ChangePosition) *protocol.ChangeP
 	}
 	covered, size := &table.coverage, 0
 	page := &protocol.ChangePage{Next: since, Sites: covered.encodeSites(receivedAt), HasRecentTerm: covered.hasRecentTerm, HasFrozenShard: covered.hasFrozenShard}
+	page.Pools = make([]protocol.PoolFigures, 0, min(table.rows.log.GetMaxChangeCount(since.Version), maxPageBytes/minRowSize))
 	for changed := range table.rows.log.RangeChanges(since.Version) {
 		if page.HasMore = size >= maxPageBytes; page.HasMore {
 			break
@@ -194,12 +199,9 @@ func (table *Table) ReadChanges(since protocol.ChangePosition) *protocol.ChangeP
 
 // estimateSize returns more than half of the encoded size of figures.
 func estimateSize(figures *protocol.PoolFigures) int {
-	size := 48 + len(figures.Pool) + 5*len(figures.FreeBySite)
+	size := minRowSize + len(figures.Pool) + 5*len(figures.FreeBySite)
 	if details := figures.Details; details != nil {
-		size += 32 + 16*(len(details.IncludedDecreases)+len(details.UnconfirmedDecreases))
-		if details.Placement != nil {
-			size += 24 + 3*len(details.Placement.SiteWeights)
-		}
+		size += details.Msgsize() / 2
 	}
 	return size
 }

@@ -149,21 +149,29 @@ func TestNoStaleFigureIsCompleteThroughFaults(t *testing.T) {
 	}
 }
 
+// A busy shard has age 0, and an idle one that of its heartbeats. Other readers have set the phases of the sites' polls.
 func TestPolledReadNeverWaitsForDistantSites(t *testing.T) {
-	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-		cluster.roundTrip = 450 * time.Millisecond
-		cluster.createPool("show", 10)
-		view := cluster.newView(0)
-		view.GetPool("show")
-		time.Sleep(2 * time.Second)
-		for range 300 {
-			time.Sleep(7 * time.Millisecond)
-			calledAt := time.Now()
-			if status, _ := view.GetPool("show"); !status.Complete || time.Since(calledAt) > 0 {
-				t.Fatalf("got status=%+v after %s", status, time.Since(calledAt))
+	for shardAgeMillis, roundTrip := range map[int64]time.Duration{0: 450 * time.Millisecond, 220: 350 * time.Millisecond} {
+		runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+			cluster.roundTrip, cluster.shardAgeMillis = roundTrip, shardAgeMillis
+			cluster.createPool("show", 10)
+			for siteIndex := range cluster.layout.Sites {
+				cluster.newView((siteIndex + 1) % 5).table.markAsUsed()
+				time.Sleep(70 * time.Millisecond)
 			}
-		}
-	})
+			view := cluster.newView(0)
+			view.GetPool("show")
+			time.Sleep(2 * time.Second)
+			for range 300 {
+				time.Sleep(7 * time.Millisecond)
+				calledAt := time.Now()
+				if status, _ := view.GetPool("show"); !status.Complete || time.Since(calledAt) > 0 {
+					t.Errorf("roundTrip=%s: got status=%+v after %s", roundTrip, status, time.Since(calledAt))
+					return
+				}
+			}
+		})
+	}
 }
 
 func TestNodeFollowsAnotherSiteWhileItsOwnIsDown(t *testing.T) {
@@ -218,6 +226,24 @@ func TestTableTakesUnder300BytesPerPool(t *testing.T) {
 		if t.Logf("bytesPerPool=%d", bytesPerPool); bytesPerPool >= 300 || table.rows.byName.Len() != poolCount {
 			t.Errorf("got bytesPerPool=%d for rowCount=%d", bytesPerPool, table.rows.byName.Len())
 		}
+	})
+}
+
+func TestPagesOfClosedPoolsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fetchCatalog := makeCatalogSource(8000, "a")
+		details := &protocol.PoolDetails{Sale: protocol.SaleStatus{LastCall: &protocol.SaleCall{ID: strings.Repeat("a", 255)}}}
+		page := NewFollower(func(since protocol.ChangePosition) *protocol.ChangePage {
+			page := fetchCatalog(since)
+			for index := range page.Pools {
+				page.Pools[index].Details = details
+			}
+			return page
+		}).ReadChanges(protocol.ChangePosition{})
+		if encoded, _ := page.MarshalMsg(nil); len(encoded) > 2*maxPageBytes || len(page.Pools) == 0 {
+			t.Errorf("a page of rowCount=%d has %d bytes", len(page.Pools), len(encoded))
+		}
+		time.Sleep(3 * idleTimeout)
 	})
 }
 

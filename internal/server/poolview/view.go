@@ -17,6 +17,8 @@ const (
 	maxStaleness = time.Second
 	// idleTimeout is how long a node or a proxy follows the changes after its last read.
 	idleTimeout = 10 * time.Second
+	// nodePollInterval is twice a proxy's, because the polls of a site's nodes are most of the cost of idle tables.
+	nodePollInterval = 200 * time.Millisecond
 	// siteTimeout bounds a request inside a site.
 	siteTimeout = time.Second
 	// remoteTimeout bounds a request that may cross sites. It outlasts a leader election.
@@ -55,6 +57,7 @@ func New(backend Backend, siteIndex int) *View {
 	}
 	view.selectors.Store(new([]*aggregatorSelector))
 	view.table = NewFollower(view.fetchChanges)
+	view.table.policy.interval = nodePollInterval
 	return view
 }
 
@@ -118,11 +121,14 @@ func (view *View) GetPool(pool string) (PoolStatus, protocol.Code) {
 // GetDistribution is GetPool with the rights of each site.
 func (view *View) GetDistribution(pool string) (Distribution, protocol.Code) {
 	notBefore := GetOldestCompleteTime()
+	calledAt := notBefore.Add(maxStaleness)
+	if view.isNewPool(pool) { // A script that creates a pool and sells from it thus sees those sales.
+		view.table.waitForReading(calledAt, calledAt.Add(statusTimeout))
+	}
 	distribution, code := view.table.GetPool(pool, notBefore)
 	if distribution.Complete || code == protocol.CodePoolNotFound {
 		return distribution, code
 	}
-	calledAt := notBefore.Add(maxStaleness)
 	if code != protocol.CodeOK {
 		return view.findUnknownPool(pool, calledAt)
 	}

@@ -142,6 +142,20 @@ func TestOwnCreationAndDeletionAreVisibleAtOnce(t *testing.T) {
 	}
 }
 
+func TestStatusOfOwnNewPoolHasEveryEarlierGrant(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+		view := cluster.newView(0)
+		view.ListPools(PoolFilter{})
+		cluster.createPool("show", 10)
+		view.RecordCreation("show")
+		time.Sleep(maxStaleness * 9 / 10)
+		cluster.setCounters(cluster.selectRemoteShard("show", 0), protocol.PoolCounters{Pool: "show", Allocated: 3})
+		if status, _ := view.GetPool("show"); status.Allocated != 3 || !status.Complete {
+			t.Errorf("got status=%+v, expected allocated=3", status)
+		}
+	})
+}
+
 func TestOnlyTheOriginSaysNotFound(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		view, origin := cluster.newView(0), cluster.layout.GetOrigin("show")

@@ -93,3 +93,42 @@ func TestSnapshotsAndChangesHaveEveryPool(t *testing.T) {
 		scenario.require(len(follower.pools) == len(pools)+1, "poolCount=%d, expected %d", len(follower.pools), len(pools)+1)
 	}
 }
+
+// pollNode polls the shard through one node, and passes each page to handlePage with the time of its reading.
+func (scenario *scenario) pollNode(node topology.NodeID, follower *changeFollower, duration time.Duration, handlePage func(readAt time.Duration)) {
+	for end := scenario.GetTime() + duration; scenario.GetTime() < end; scenario.RunFor(17 * time.Millisecond) {
+		request := protocol.Request{Operation: protocol.OperationReadChanges, Query: &protocol.Query{Shard: follower.shard, Since: new(follower.position)}}
+		scenario.Submit(node, request, func(call *Call) {
+			if call.Response.Code == protocol.CodeOK {
+				handlePage(call.Start - time.Duration(call.Response.Report.Changes.Sites[0].AgeMillis)*time.Millisecond)
+			}
+		})
+	}
+}
+
+func TestPollsOfAnIdleShardWriteNothing(t *testing.T) {
+	scenario := newCheckout(t, 10)
+	follower := &changeFollower{shard: scenario.selectRemoteMember()}
+	scenario.requireSettledFigures(follower, []string{showPool})
+	leader, pageCount := scenario.GetLeader(follower.shard), 0
+	previousCount := scenario.GetStatus(leader).Counters.Fsyncs
+	scenario.pollNode(leader, follower, 2*time.Second, func(readAt time.Duration) {
+		pageCount++
+		scenario.require(scenario.GetTime()-readAt < 230*time.Millisecond, "a page has age=%v", scenario.GetTime()-readAt)
+	})
+	flushCount := scenario.GetStatus(leader).Counters.Fsyncs - previousCount
+	scenario.require(pageCount > 100 && flushCount == 0, "pageCount=%d took flushCount=%d, expected none", pageCount, flushCount)
+}
+
+func TestDeposedLeaderRenewsNoAge(t *testing.T) {
+	scenario := newCheckout(t, 10)
+	follower := &changeFollower{shard: scenario.selectRemoteMember()}
+	scenario.requireSettledFigures(follower, []string{showPool})
+	leader, cutAt, pageCount := scenario.GetLeader(follower.shard), scenario.GetTime(), 0
+	scenario.Partition([]topology.NodeID{leader})
+	scenario.pollNode(leader, follower, 2*time.Second, func(readAt time.Duration) {
+		pageCount++
+		scenario.require(readAt <= cutAt, "a page has readAt=%v, after cutAt=%v", readAt, cutAt)
+	})
+	scenario.require(pageCount > 0, "no page used the heartbeats from before the cut")
+}
