@@ -235,14 +235,13 @@ func (transport *Transport) getPeer(id topology.NodeID) *peer {
 	return peers[id.GetSiteIndex()][id.GetIndex()]
 }
 
-// sleepFor returns false if the transport was closed first.
+// sleepFor returns false once the transport is closed.
 func (transport *Transport) sleepFor(duration time.Duration) bool {
 	select {
 	case <-transport.lifetime.Done():
-		return false
 	case <-time.After(duration):
-		return true
 	}
+	return transport.lifetime.Err() == nil // Both cases may be ready.
 }
 
 // runTimers serves all peers from one ticker, so that sending a message arms no timer. It stops while none needs it.
