@@ -74,7 +74,7 @@ func (checker *checker) checkReplayStates(grant *grantHistory) {
 	for _, call := range grant.calls {
 		isRequired := call.IsReplayed && call.IsSuccess() && (call.Operation == record.Grant || call.Operation == record.Confirm || call.Operation == record.Extend)
 		switch {
-		case call.isBeforeUpgrade:
+		case call.isBeforeUpgrade, call.GrantState == "unknown" && checker.getLossEnd(call) != 0:
 		case call.GrantState == "" && isRequired:
 			checker.addViolation(ReplayState, "a replay lacks the grant's state: %v", call)
 		case call.GrantState != "" && !grant.canHaveState(call.GrantState, call):
@@ -86,7 +86,7 @@ func (checker *checker) checkReplayStates(grant *grantHistory) {
 // canHaveState reports whether the other calls allow the grant to have had the state at some instant of the call.
 func (grant *grantHistory) canHaveState(state string, current *call) bool {
 	switch {
-	case !holdsUnits(state) && grant.remaining.lower.getValue(current.End) > 0,
+	case state == "unknown", !holdsUnits(state) && grant.remaining.lower.getValue(current.End) > 0,
 		state == "confirmed" && grant.getTTL() > 0 && grant.calls.getFirstStart(record.Confirm) > current.End:
 		return false
 	}

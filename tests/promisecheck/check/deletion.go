@@ -74,7 +74,7 @@ func (checker *checker) mayShowDeletion(call *call) bool {
 // discardResponse returns an undecided copy of a call. Only the checks of missing pools and of progress see the original.
 func discardResponse(original *call) *call {
 	undecided := &call{Call: original.Call}
-	undecided.Response = record.Response{Error: "ended after the start of its pool's deletion"}
+	undecided.Response = record.Response{Error: "a deletion or a recovery may have erased its cause"}
 	return undecided
 }
 

@@ -24,6 +24,8 @@ type consumer struct {
 	deletedGrants map[poolGrant]bool
 	// hasFinished is set if the consumer reached the end of the feed while the cluster was idle.
 	hasFinished bool
+	// mayHaveLostEvents is set if it read the feed before the end of a settlement, which repeats or omits the lost events.
+	mayHaveLostEvents bool
 }
 
 // checkFeeds checks that all consumers of a site got the same events, and then compares those with the other calls.
@@ -31,7 +33,7 @@ func (checker *checker) checkFeeds() {
 	consumers := checker.collectConsumers()
 	references := map[string]*consumer{}
 	for _, consumer := range consumers {
-		if consumer.hasFinished {
+		if consumer.hasFinished && !consumer.mayHaveLostEvents {
 			references[consumer.site] = consumer
 		}
 	}
@@ -42,6 +44,9 @@ func (checker *checker) checkFeeds() {
 			continue
 		}
 		checker.checkDeletedEvents(consumer)
+		if consumer.mayHaveLostEvents {
+			continue
+		}
 		expected := references[consumer.site].events
 		for _, subjects := range []eventsBySubject{expected, consumer.events} {
 			for subject := range subjects {
@@ -99,6 +104,7 @@ func (checker *checker) collectConsumers() map[string]*consumer {
 			checker.addViolation(Feed, "expected cursor=%q and at most %d events: %v", consumer.cursor, read.Quantity, read)
 		}
 		consumer.cursor, consumer.hasFinished = read.page.NextCursor, read.page.IsEndOfFeed() && checker.isIdle(read)
+		consumer.mayHaveLostEvents = consumer.mayHaveLostEvents || checker.getLossEnd(read) != 0
 		for _, event := range read.page.Events {
 			switch earlier, isKnown := eventsByID[event.EventID]; {
 			case isKnown && earlier != event:

@@ -70,7 +70,7 @@ func (checker *checker) checkLifecycleEvents(pool *poolHistory, events []record.
 	}
 	eventTypes := map[record.Operation]string{record.OpenPool: "opened", record.ClosePool: "closed"}
 	for _, event := range events[1:] {
-		isExplained := false
+		isExplained := event.Type == "scheduled" && pool.opensAt != 0 && len(checker.events[record.Loss]) > 0 // A settlement restores opens_at.
 		for _, attempts := range pool.writes {
 			isExplained = isExplained || eventTypes[attempts[0].Operation] == event.Type && (event.ID == "" || event.ID == attempts[0].ID)
 		}

@@ -39,7 +39,7 @@ func (checker *checker) indexRecord(input record.Record) {
 
 	grantCalls := map[string]callList{}
 	for _, call := range checker.calls {
-		if checker.mayShowDeletion(call) {
+		if checker.mayShowDeletion(call) || checker.isLosableResponse(call) {
 			call = discardResponse(call)
 		}
 		if call.GrantID != "" {

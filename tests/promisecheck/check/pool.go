@@ -70,7 +70,7 @@ func (checker *checker) checkOversell(pool *poolHistory) {
 
 // checkSoldOut checks that the pool can have had too few units between a request's first attempt and its refusal.
 func (checker *checker) checkSoldOut(pool *poolHistory) {
-	minUnallocated := subtractSeries(pool.limit.lower, pool.allocated.upper)
+	minUnallocated := subtractSeries(subtractSeries(pool.limit.lower, pool.allocated.upper), checker.sumLostGrants(pool))
 	for _, attempts := range pool.writes {
 		refusal := attempts.findOutcome("sold_out")
 		if refusal == nil || !refusal.isRefusedBy(pool.name) {

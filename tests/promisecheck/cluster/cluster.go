@@ -26,6 +26,8 @@ type Cluster interface {
 	KillNode(node Node) error
 	PauseNode(node Node) error
 	ResumeNode(node Node) error
+	// RunConfigCommand runs a command that takes --config and calls the nodes, such as "cluster recover". It returns the standard output.
+	RunConfigCommand(ctx context.Context, arguments ...string) (string, error)
 	// Close ends every process. It reports nodes that had exited by themselves.
 	Close() error
 }
@@ -77,11 +79,14 @@ func copyDirectory(source, destination string) error {
 	return os.CopyFS(destination, os.DirFS(source))
 }
 
-// runCommand returns the command's standard output and error.
+// runCommand returns the command's standard output.
 func runCommand(ctx context.Context, binary string, arguments ...string) (string, error) {
-	output, err := exec.CommandContext(ctx, binary, arguments...).CombinedOutput()
+	var errorOutput strings.Builder
+	command := exec.CommandContext(ctx, binary, arguments...)
+	command.Stderr = &errorOutput
+	output, err := command.Output()
 	if err != nil {
-		return "", fmt.Errorf("%s %s: %w: %s", filepath.Base(binary), strings.Join(arguments, " "), err, output)
+		return "", fmt.Errorf("%s %s: %w: %s%s", filepath.Base(binary), strings.Join(arguments, " "), err, output, &errorOutput)
 	}
 	return string(output), nil
 }

@@ -171,6 +171,12 @@ func (deployment *Deployment) RunAdminCommand(node Node, arguments ...string) er
 	return err
 }
 
+// RunConfigCommand implements Cluster.
+func (deployment *Deployment) RunConfigCommand(ctx context.Context, arguments ...string) (string, error) {
+	caFile, tokenFile := deployment.GetCredentialPaths("admin")
+	return runCommand(ctx, deployment.binary, append(arguments, "--config", deployment.getPath("cluster.toml"), "--ca-file", caFile, "--token-file", tokenFile)...)
+}
+
 // Bootstrap creates the shards of the started nodes. A release without that command has created them by itself.
 func (deployment *Deployment) Bootstrap() error {
 	help, err := runCommand(deployment.ctx, deployment.binary, "cluster", "--help")
@@ -224,10 +230,10 @@ func (deployment *Deployment) ClearWatermark(node Node) error {
 }
 
 // SwapMachine moves a stopped node between two machines, by exchanging its disk for its backup and its watermark for
-// the other machine's. That machine has no watermark at first.
+// the other machine's. That machine has no watermark at first, and an empty disk unless there is a backup.
 func (deployment *Deployment) SwapMachine(node Node) error {
 	current, other := deployment.getPath("watermarks", node.Name), deployment.getPath("watermarks", node.Name+".other")
-	return errors.Join(os.MkdirAll(other, 0o700), swapDirectories(current, other), SwapDiskWithBackup(node))
+	return errors.Join(os.MkdirAll(other, 0o700), os.MkdirAll(node.getBackupPath(), 0o700), swapDirectories(current, other), SwapDiskWithBackup(node))
 }
 
 // KillNode implements Cluster.

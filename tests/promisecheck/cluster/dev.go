@@ -107,6 +107,11 @@ func (dev *Dev) InjectFault(arguments ...string) error {
 	return err
 }
 
+// RunConfigCommand implements Cluster.
+func (dev *Dev) RunConfigCommand(ctx context.Context, arguments ...string) (string, error) {
+	return runCommand(ctx, dev.binary, append(arguments, "--config", filepath.Join(dev.directory, "cluster.toml"))...)
+}
+
 // ListNodes implements Cluster.
 func (dev *Dev) ListNodes() []Node { return dev.nodes }
 

@@ -65,7 +65,10 @@ var senders = map[record.Operation]func(context.Context, *client.Client, record.
 		for _, item := range traffic.ShuffleItems(request) {
 			items = append(items, client.Item(item))
 		}
-		grant, err := escrow.Grant(ctx, client.GrantRequest{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, Items: items, TTL: request.GetTTL(), Reference: request.Reference})
+		grant, err := escrow.Grant(ctx, client.GrantRequest{
+			ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, Items: items, TTL: request.GetTTL(), Reference: request.Reference,
+			Durability: client.Durability(request.Durability),
+		})
 		grant.State, grant.Remaining = "", 0 // The HTTP response has neither.
 		for index := range grant.Items {
 			grant.Items[index].Remaining = 0
@@ -75,12 +78,14 @@ var senders = map[record.Operation]func(context.Context, *client.Client, record.
 		return response
 	},
 	record.Release: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
-		release, err := escrow.Release(ctx,
-			client.ReleaseRequest{GrantID: request.GrantID, ID: request.ID, Pool: request.Pool, Quantity: request.Quantity, All: request.Quantity == 0})
+		release, err := escrow.Release(ctx, client.ReleaseRequest{
+			GrantID: request.GrantID, ID: request.ID, Pool: request.Pool, Quantity: request.Quantity, All: request.Quantity == 0,
+			Durability: client.Durability(request.Durability),
+		})
 		return encodeResponse(http.StatusOK, record.Body{Released: release.Released, Remaining: release.Remaining}, release.Replayed, err)
 	},
 	record.Confirm: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
-		return encodeGrant(escrow.Confirm(ctx, request.GrantID))
+		return encodeGrant(escrow.ConfirmWithDurability(ctx, request.GrantID, client.Durability(request.Durability)))
 	},
 	record.Cancel: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
 		return encodeGrant(escrow.Cancel(ctx, request.GrantID))

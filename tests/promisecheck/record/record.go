@@ -53,6 +53,8 @@ type Request struct {
 	OpensAt   Time   `json:"opens_at,omitempty"`
 	IsForced  bool   `json:"force,omitempty"`
 	Reference string `json:"reference,omitempty"`
+	// Durability is "remote" for a write that must survive the loss of its site. All attempts of a write have the same.
+	Durability string `json:"durability,omitempty"`
 	// StateFilter restricts an Export.
 	StateFilter string `json:"state,omitempty"`
 	Site        string `json:"site,omitempty"`
@@ -171,6 +173,9 @@ const (
 	// Outage is the stop of a node while another of its site does not run. Its description is the site's name. The time of
 	// that site's shards may stand still from then on.
 	Outage EventKind = "outage"
+	// Loss lasts from the earliest commit that a recovery may have lost to the end of the settlement. Its description is the site's
+	// name, or "" for the whole cluster.
+	Loss EventKind = "loss"
 	// Upgrade is the end of an older binary's part of the record.
 	Upgrade EventKind = "upgrade"
 )

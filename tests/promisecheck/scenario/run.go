@@ -43,14 +43,15 @@ type run struct {
 	sites         []cluster.Site
 	isOnOldBinary bool
 	// hasDisaster is set once the script has lost or restored several disks of a shard, which may halt it.
-	hasDisaster  bool
-	nodeStates   map[string]nodeState
-	isSlow       map[string]bool
-	statusDriver *traffic.HTTPDriver
-	client       *traffic.Client
-	load         *traffic.Load
-	lastAction   string
-	err          error
+	hasDisaster     bool
+	hasRemoteWrites bool
+	nodeStates      map[string]nodeState
+	isSlow          map[string]bool
+	statusDriver    *traffic.HTTPDriver
+	client          *traffic.Client
+	load            *traffic.Load
+	lastAction      string
+	err             error
 }
 
 // Execute runs the scenario in an empty directory, and leaves record.jsonl and the cluster's files there.
@@ -166,7 +167,7 @@ func (run *run) startLoad() {
 	var err error
 	run.load, err = run.client.StartLoad(run.ctx, traffic.Workload{
 		PoolPrefix: "load", OrdersPerSecond: run.options.OrdersPerSecond, Seed: run.options.Seed, Timeout: run.getRequestTimeout(),
-		IsBasic: run.isOnOldBinary,
+		IsBasic: run.isOnOldBinary, HasRemoteWrites: run.hasRemoteWrites,
 	})
 	run.requireSuccess(err)
 	run.sleepFor(time.Second)

@@ -97,7 +97,7 @@ func (driver *BatchDriver) flushQueue(endpoint Endpoint) {
 }
 
 func (driver *BatchDriver) sendBatch(endpoint Endpoint, items []batchItem) {
-	ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), AttemptTimeout)
 	defer cancel()
 	var batch requestBody
 	for _, item := range items {

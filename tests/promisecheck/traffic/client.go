@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	attemptTimeout = 8 * time.Second
+	// AttemptTimeout also bounds the time until an attempt is recorded.
+	AttemptTimeout = 8 * time.Second
 	// hedgeDelay is the wait before the next attempt. The earlier one stays open, so late responses are checked too.
 	// It doubles with each open attempt, so that a slow cluster does not get a multiple of its load.
 	hedgeDelay = 500 * time.Millisecond
@@ -127,7 +128,7 @@ func (client *Client) SendUntilDecided(ctx context.Context, route Route, request
 }
 
 func (client *Client) sendAttempt(ctx context.Context, route Route, request record.Request, retryLoopStart record.Time) record.Response {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, AttemptTimeout)
 	defer cancel()
 	drivers := slices.DeleteFunc(slices.Clone(client.drivers), func(driver Driver) bool {
 		return !driver.SupportsOperation(request.Operation)

@@ -57,19 +57,20 @@ func (driver *HTTPDriver) SendRequest(ctx context.Context, endpoint Endpoint, re
 
 // requestBody is the union of the members of request bodies and batch items.
 type requestBody struct {
-	Operation record.Operation `json:"op,omitempty"`
-	GrantID   string           `json:"grant_id,omitempty"`
-	ID        string           `json:"id,omitempty"`
-	Pool      string           `json:"pool,omitempty"`
-	Quantity  int64            `json:"quantity,omitempty"`
-	TTLMillis int64            `json:"ttl_ms,omitempty"`
-	Limit     int64            `json:"limit,omitempty"`
-	Delta     int64            `json:"delta,omitempty"`
-	Items     []record.Item    `json:"items,omitempty"`
-	IfState   string           `json:"if_state,omitempty"`
-	Reference string           `json:"reference,omitempty"`
-	OpensAt   time.Time        `json:"opens_at,omitzero"`
-	Requests  []requestBody    `json:"requests,omitempty"`
+	Operation  record.Operation `json:"op,omitempty"`
+	GrantID    string           `json:"grant_id,omitempty"`
+	ID         string           `json:"id,omitempty"`
+	Pool       string           `json:"pool,omitempty"`
+	Quantity   int64            `json:"quantity,omitempty"`
+	TTLMillis  int64            `json:"ttl_ms,omitempty"`
+	Limit      int64            `json:"limit,omitempty"`
+	Delta      int64            `json:"delta,omitempty"`
+	Items      []record.Item    `json:"items,omitempty"`
+	IfState    string           `json:"if_state,omitempty"`
+	Reference  string           `json:"reference,omitempty"`
+	OpensAt    time.Time        `json:"opens_at,omitzero"`
+	Requests   []requestBody    `json:"requests,omitempty"`
+	Durability string           `json:"durability,omitempty"`
 }
 
 func encodeRequest(request record.Request) (method, path string, body *requestBody) {
@@ -93,15 +94,15 @@ func encodeRequest(request record.Request) (method, path string, body *requestBo
 		return http.MethodPost, poolPath + "/adjustments", &requestBody{ID: request.ID, Delta: request.Quantity}
 	case record.Grant:
 		return http.MethodPost, "/v1/grants",
-			&requestBody{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis, Items: ShuffleItems(request), Reference: request.Reference}
+			&requestBody{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis, Items: ShuffleItems(request), Reference: request.Reference, Durability: request.Durability}
 	case record.Extend:
 		return http.MethodPost, grantPath + "/extensions", &requestBody{ID: request.ID, TTLMillis: request.TTLMillis}
 	case record.CancelIfHeld:
 		return http.MethodPost, grantPath + "/cancel", &requestBody{IfState: "held"}
 	case record.Confirm:
-		return http.MethodPost, grantPath + "/confirm", &requestBody{}
+		return http.MethodPost, grantPath + "/confirm", &requestBody{Durability: request.Durability}
 	case record.Release:
-		return http.MethodPost, grantPath + "/releases", &requestBody{ID: request.ID, Pool: request.Pool, Quantity: request.Quantity}
+		return http.MethodPost, grantPath + "/releases", &requestBody{ID: request.ID, Pool: request.Pool, Quantity: request.Quantity, Durability: request.Durability}
 	case record.Cancel:
 		return http.MethodPost, grantPath + "/cancel", &requestBody{}
 	case record.GetGrant:

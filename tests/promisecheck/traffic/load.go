@@ -26,6 +26,8 @@ type Workload struct {
 	Timeout time.Duration
 	// IsBasic omits availability reads, and the checkouts, sales and feeds that earlier releases lack.
 	IsBasic bool
+	// HasRemoteWrites makes some grants, confirms and releases remotely durable.
+	HasRemoteWrites bool
 }
 
 // Load starts orders at a fixed rate, however slow the responses are. To bound the retries in an outage,

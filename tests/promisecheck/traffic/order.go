@@ -43,12 +43,19 @@ type order struct {
 	// isScarce is set if any pool of the grant can sell out.
 	isScarce bool
 	grant    record.Request
+	// remoteOperation, unless it is "", is sent with remote durability.
+	remoteOperation record.Operation
 }
 
 func (load *Load) makeOrder(ctx context.Context, pool *loadPool, random *rand.Rand) *order {
 	order := &order{ctx: ctx, load: load, random: random, pool: pool, poolName: pool.getName(), isScarce: pool.isScarce()}
 	order.route = order.drawRoute()
-	order.grant = record.Request{Operation: record.Grant, GrantID: order.drawID(), Pool: order.poolName, Quantity: 1 + random.Int64N(6)}
+	if load.workload.HasRemoteWrites {
+		order.remoteOperation = []record.Operation{"", "", "", record.Grant, record.Confirm, record.Release}[random.IntN(6)]
+	}
+	order.grant.GrantID = order.drawID()
+	order.grant = order.makeRequest(record.Grant)
+	order.grant.Pool, order.grant.Quantity = order.poolName, 1+random.Int64N(6)
 	return order
 }
 
@@ -183,11 +190,16 @@ func (order *order) sendConcurrently(requests ...record.Request) {
 }
 
 func (order *order) makeRequest(operation record.Operation) record.Request {
-	return record.Request{Operation: operation, GrantID: order.grant.GrantID}
+	request := record.Request{Operation: operation, GrantID: order.grant.GrantID}
+	if operation == order.remoteOperation {
+		request.Durability = "remote"
+	}
+	return request
 }
 
 func (order *order) makeRelease(id string, quantity int64) record.Request {
-	release := record.Request{Operation: record.Release, GrantID: order.grant.GrantID, ID: id, Quantity: quantity}
+	release := order.makeRequest(record.Release)
+	release.ID, release.Quantity = id, quantity
 	if quantity > 0 && !order.grant.Items.IsEmpty() {
 		release.Pool = order.poolName
 	}

@@ -70,7 +70,7 @@ func (driver *HTTPDriver) CheckReadiness(ctx context.Context, nodeURL string) er
 }
 
 func (driver *HTTPDriver) getBody(ctx context.Context, address string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, AttemptTimeout)
 	defer cancel()
 	response := driver.sendHTTP(ctx, http.MethodGet, address, nil)
 	if !response.IsSuccess() {

@@ -84,7 +84,7 @@ func (driver *StreamDriver) writeCall(ctx context.Context, stream *nodeStream, e
 		go func() { stream.failCalls(stream.readResults(conn)) }()
 	}
 	stream.responses = append(stream.responses, responses)
-	_ = stream.conn.SetWriteDeadline(time.Now().Add(attemptTimeout)) // The write reports a closed connection.
+	_ = stream.conn.SetWriteDeadline(time.Now().Add(AttemptTimeout)) // The write reports a closed connection.
 	err := wsutil.WriteClientText(stream.conn, line)
 	if err != nil {
 		stream.conn.Close()
