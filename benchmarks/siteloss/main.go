@@ -89,7 +89,7 @@ func runClosedLoop(count, concurrency int, send func(index int) error) error {
 }
 
 func (bed *testbed) createPools(ctx context.Context, getLimit func(index int) int64) error {
-	return runClosedLoop(*poolCount, 1000, func(index int) error {
+	return runClosedLoop(*poolCount, 10_000, func(index int) error {
 		_, err := bed.clients[index%*siteCount].CreatePool(ctx, client.PoolRequest{Name: formatPoolName(index), Limit: getLimit(index)})
 		return err
 	})

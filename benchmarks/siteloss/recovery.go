@@ -51,7 +51,10 @@ func (bed *testbed) measureRecovery(ctx context.Context) error {
 		name string
 		run  func() error
 	}{
-		{"fill", func() error { return bed.fillSite(ctx) }},
+		{"create", func() error { return bed.createPools(ctx, getPoolLimit) }},
+		{"raise", func() error { return bed.sendRaises(ctx) }},
+		{"sell", func() error { return bed.sendOrders(ctx, 0, *outcomeCount) }},
+		{"copy", func() error { _, err := bed.waitForCopies(ctx, 0); return err }},
 		{"destroy", func() error { return bed.destroySite(ctx, callsPath) }},
 		{"recover", func() error { return bed.runCommand(ctx, "recover", "--site", bed.clients[0].GetSite()) }},
 		{"settle", func() error { return bed.runCommand(ctx, "settle", "--calls", callsPath) }},
@@ -66,26 +69,18 @@ func (bed *testbed) measureRecovery(ctx context.Context) error {
 	return nil
 }
 
-func (bed *testbed) fillSite(ctx context.Context) error {
-	err := bed.createPools(ctx, func(index int) int64 {
-		if index < largePoolCount {
-			return ampleLimit
-		}
-		return sectionLimit
+func getPoolLimit(index int) int64 {
+	if index < largePoolCount {
+		return ampleLimit
+	}
+	return sectionLimit
+}
+
+func (bed *testbed) sendRaises(ctx context.Context) error {
+	return runClosedLoop(raiseCount, 100, func(index int) error {
+		_, err := bed.clients[0].AdjustPool(ctx, client.Adjustment{ID: bed.clients[0].MakeID(fmt.Sprint("raise-", index)), Pool: formatPoolName(index), Delta: 1})
+		return err
 	})
-	if err == nil {
-		err = runClosedLoop(raiseCount, 100, func(index int) error {
-			_, err := bed.clients[0].AdjustPool(ctx, client.Adjustment{ID: bed.clients[0].MakeID(fmt.Sprint("raise-", index)), Pool: formatPoolName(index), Delta: 1})
-			return err
-		})
-	}
-	if err == nil {
-		err = bed.sendOrders(ctx, 0, *outcomeCount)
-	}
-	if err == nil {
-		_, err = bed.waitForCopies(ctx, 0)
-	}
-	return err
 }
 
 // destroySite sells behind a cut, saves those calls, and restarts the site's nodes on empty disks.
