@@ -740,7 +740,7 @@ components:
   headers:
     ETag: {description: "A hash of the uncompressed body, the same at every node and proxy.", schema: {type: string}}
     Replayed: {description: Present if the answer was saved by an earlier request., schema: {type: boolean}}
-    GrantState: {description: "The current state, beside a replayed grant, confirm or extension.", schema: {$ref: "#/components/schemas/State"}}
+    GrantState: {description: "The current state, beside a replayed grant, confirm or extension.", schema: {$ref: "#/components/schemas/CurrentState"}}
   responses:
     NotModified:
       description: The body would equal the one that If-None-Match names.
@@ -805,6 +805,7 @@ components:
     Delta: {type: integer, format: int64, minimum: -9007199254740991, maximum: 9007199254740991, description: Not 0.}
     TTL: {type: integer, nullable: true, format: int64, minimum: 1, maximum: 31536000000, description: Milliseconds until an unconfirmed hold expires.}
     State: {type: string, enum: [held, confirmed, released, expired, none]}
+    CurrentState: {type: string, enum: [held, confirmed, released, expired, none, unknown], description: "It is unknown between a recovery and its settlement, when the grant may have ended."}
     Reference: {type: string, nullable: true, maxLength: 255, description: "The caller's own text, up to 255 bytes without control characters. A repeat must have the same."}
     Channel: {type: string, nullable: true, minLength: 1, maxLength: 64, description: "A grant is decided only in a window of its channel, or in one without a channel."}
     Windows:
@@ -926,7 +927,7 @@ components:
       properties:
         status: {type: integer}
         replayed: {type: boolean, description: Stands for the Idempotent-Replayed header.}
-        grant_state: {$ref: "#/components/schemas/State"}
+        grant_state: {$ref: "#/components/schemas/CurrentState"}
         body:
           oneOf:
             - {$ref: "#/components/schemas/Decision"}

@@ -37,6 +37,8 @@ const (
 	StateReleased  State = "released"
 	StateExpired   State = "expired"
 	StateNone      State = "none"
+	// StateUnknown is only a CurrentState, between a recovery and its settlement. The grant may have ended: repeat the call later.
+	StateUnknown State = "unknown"
 )
 
 // Durability says where a write must be saved before its response. It is no part of the request's identity.

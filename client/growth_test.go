@@ -64,6 +64,7 @@ func TestClientRoutesToAListedShardAndNamesItOnlyOnceItServes(t *testing.T) {
 		return isNamed
 	}
 	waitForError("@fra/1:a", client.ErrInvalidRequest)
+	waitForError("@fra/0.1:a", client.ErrUnavailable) // The node may be a former machine.
 	node.configuredVersion.Store(1)
 	waitForError("@fra/1:a", nil)
 	if namesAddedShard() {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -93,6 +94,8 @@ func (client *Client) findShard(ctx context.Context, id string) (*shardRoute, er
 		return shard, nil
 	case readErr != nil:
 		return nil, makeUnavailableError("home_unreachable", "%v, but the layout may be out of date: %v", err, readErr)
+	case errors.Is(err, topology.ErrUnknownIncarnation):
+		return nil, makeUnavailableError("home_unreachable", "%v", err)
 	default:
 		return nil, makeInvalidRequestError("%v", err)
 	}

@@ -89,6 +89,20 @@ during and just after a settlement. Each command was killed 20 to 50 times in a 
 
 A file that lacks whole orders cannot be detected.
 
+## A second review
+
+Also model-labelled. It added four disasters to the promise check, whose oracles were written for ordinary faults, and exempted only what `docs/guarantees.md` listed. Three failed in their first run.
+
+| Finding | Fix |
+| --- | --- |
+| A lost `grant_not_found` reopened its id. A retried grant then took units that the shop had already released, and the release's repeat had another result | The settlement imports that refusal, and a grant's `cancelled` |
+| A replay before the settlement had `Escrowd-Grant-State: none`, which means that nothing was granted | It is `unknown`. Without the header, the Go client would report a released grant as live |
+| A former machine gave a final `400` for an id of the new incarnation, which may have been granted | `503`. A mistyped incarnation is now retried until its timeout, because no node can tell the two apart |
+| Before the settlement, a pool whose creation was lost had a complete status with a limit of 0 | It is incomplete |
+| The scan for lost claims skipped the mints of formats 1 to 5. If a site was lost before its first copy, a cancel could take the id of a raise that the file lacked | Such a mint is imported without its parameters |
+
+The check also showed a finished open that a new incarnation lacked until the settlement. That costs only a `423`, which is not saved, and stays.
+
 ## Former machines displaced their successors
 
 In one loaded run of `TestTwoDeadMachines`, two recovered shards had no leader for two minutes after both former machines had returned. Both processes use one node id, and a peer

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"maps"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
@@ -47,8 +48,9 @@ func (engine *Engine) isConfigurationOutdated() bool {
 }
 
 // getUnknownShardCode returns the result of a request for a site or shard that the configuration does not list.
-func (engine *Engine) getUnknownShardCode() protocol.Code {
-	if engine.isConfigurationOutdated() || engine.retirements.knownCount > engine.config.Cluster.CountRecoveries() {
+func (engine *Engine) getUnknownShardCode(id string) protocol.Code {
+	_, err := engine.config.Cluster.GetHomeShard(id)
+	if engine.isConfigurationOutdated() || errors.Is(err, topology.ErrUnknownIncarnation) {
 		return protocol.CodeHomeUnreachable
 	}
 	return protocol.CodeInvalidRequest

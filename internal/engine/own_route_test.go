@@ -23,3 +23,14 @@ func TestNodeThatDoesNotLeadItsShardAsksForTheLeaderAtOnce(t *testing.T) {
 		t.Errorf("the node sent no leader query within probeInterval=%v", probeInterval)
 	}
 }
+
+func TestIDOfAnUnknownIncarnationIsRetryable(t *testing.T) {
+	engine, _ := newRefusalCounter(t)
+	for id, expected := range map[string]protocol.Code{"@fra/0.1:a": protocol.CodeHomeUnreachable, "@fra/0.01:a": protocol.CodeInvalidRequest} {
+		var actual protocol.Code
+		engine.config.Respond = func(_ uint64, response *protocol.Response) { actual = response.Code }
+		if engine.Submit(Time{}, healthyToken, &protocol.Request{Operation: protocol.OperationCancel, ID: id}); actual != expected {
+			t.Errorf("id=%q has code=%v, expected %v", id, actual, expected)
+		}
+	}
+}

@@ -91,7 +91,7 @@ func (engine *Engine) executeWithoutShard(token uint64, request *protocol.Reques
 	if request.Operation == protocol.OperationRecoverNode && request.Query != nil && request.Query.Recovery != nil {
 		engine.executeNodeStep(token, request.Query.Recovery)
 	} else {
-		engine.config.Respond(token, &protocol.Response{Code: engine.getUnknownShardCode()})
+		engine.config.Respond(token, &protocol.Response{Code: engine.getUnknownShardCode(request.ID)})
 	}
 }
 

@@ -197,6 +197,11 @@ func (call *ImportedCall) IsSoldOut() bool {
 	return call.Response != nil && call.Response.Code == CodeSoldOut
 }
 
+// IsClosure reports whether the response shows that the id was closed without a grant. A Request with CodeCancelled is a cancel.
+func (call *ImportedCall) IsClosure() bool {
+	return call.Response != nil && (call.Response.Code == CodeGrantNotFound || call.Response.Code == CodeCancelled)
+}
+
 // GetExpiryMillis returns the expiry that a hold or an extension was given, or 0 if that is unknown.
 func (call *ImportedCall) GetExpiryMillis() int64 {
 	if call.Response == nil {

@@ -64,20 +64,24 @@ type MintedRaise struct {
 // MintedRaises is in the order of the record log. Filling it needs no event loop.
 type MintedRaises []MintedRaise
 
-// AddRecord ignores the raises of formats 1 to 5, whose records lack the pool and the units.
+// AddRecord gives a raise of formats 1 to 5 no pool and no units, which its record lacks.
 func (raises *MintedRaises) AddRecord(stored recordlog.Record) error {
 	key, isDecision := bytes.CutPrefix(stored.Key, []byte(increaseRecordPrefix))
 	if !isDecision {
 		return nil
 	}
-	header, _, err := splitRecord(stored.Value)
-	if header.eventType != protocol.EventAdjusted {
+	header, rejection, err := splitRecord(stored.Value)
+	if err != nil || len(rejection) > 0 {
 		return err
 	}
-	pool, units, _ := decodeHeaderPool(header.pools)
-	request := protocol.Request{Operation: protocol.OperationAdjust, ID: string(header.changeID), Pool: string(pool), Quantity: units, Query: &protocol.Query{}}
-	if len(key) > len(header.changeID) {
-		request.Query.Claim = binary.BigEndian.Uint32(key[len(key)-4:])
+	id, claim, hasClaim := bytes.Cut(key, []byte{0})
+	request := protocol.Request{Operation: protocol.OperationAdjust, ID: string(id), Query: &protocol.Query{}}
+	if hasClaim {
+		request.Query.Claim = binary.BigEndian.Uint32(claim)
+	}
+	if header.eventType == protocol.EventAdjusted {
+		pool, units, _ := decodeHeaderPool(header.pools)
+		request.Pool, request.Quantity = string(pool), units
 	}
 	*raises = append(*raises, MintedRaise{Request: request, Offset: stored.Offset})
 	return nil

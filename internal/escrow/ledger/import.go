@@ -149,6 +149,10 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 		return current.importCreation(request)
 	case operation == protocol.OperationIncreaseLimit:
 		return current.importIncrease(request)
+	case call.IsClosure():
+		return current.importClosure(call)
+	case operation == protocol.OperationAdjust && request.Pool == "":
+		return current.importBareMint(request)
 	case operation == protocol.OperationGrant || operation == protocol.OperationAdjust:
 		return current.importDecision(call)
 	case current.record.IsAdjustment:
@@ -156,6 +160,9 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 	case call.IsUncertain() && current.isHoldOverdue():
 		return false, nil // The hold may have expired first.
 	case operation == protocol.OperationCancel:
+		if refusal, _, err := current.GetRefusal(request); err != nil || refusal.Code == protocol.CodeIDConflict {
+			return false, cmp.Or(err, error(errOtherOutcome))
+		}
 		return current.importCancel(call), nil
 	case !current.found:
 		return false, conflictError("neither the shard nor the file has the grant; add its line, or remove this one if its pool was deleted")

@@ -55,7 +55,7 @@ func rankCall(call RecordedCall) int {
 		return 0
 	case call.IsUncertain():
 		return 5
-	case request.Operation == protocol.OperationExtend:
+	case call.IsClosure() || request.Operation == protocol.OperationExtend:
 		return 1
 	case request.Operation == protocol.OperationConfirm || request.Quantity != 0:
 		return 2
@@ -82,7 +82,7 @@ func (planned *plannedImport) isOptional() bool {
 func omitUncertainCalls(group []RecordedCall) []RecordedCall {
 	hasOutcome := slices.ContainsFunc(group, func(call RecordedCall) bool { return isDecision(&call.Request) && !call.IsUncertain() })
 	isGranted := slices.ContainsFunc(group, func(call RecordedCall) bool {
-		return !call.IsUncertain() && call.Request.Operation != protocol.OperationCancel && rankCall(call) < 4
+		return !call.IsUncertain() && !call.IsClosure() && call.Request.Operation != protocol.OperationCancel && rankCall(call) < 4
 	})
 	return slices.DeleteFunc(group, func(call RecordedCall) bool {
 		switch request := &call.Request; {

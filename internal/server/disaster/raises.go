@@ -9,8 +9,8 @@ import (
 )
 
 // listMintedRaises asks the origins for the raises whose claims a frozen home may have lost. The file need not have them.
-// A claim outlives its pool, so those of deleted pools, which planCalls omits, are returned as imports.
-func (s *settlement) listMintedRaises() (raises []RecordedCall, deletedPoolClaims []*plannedImport, err error) {
+// A claim outlives its pool, so those of deleted or unnamed pools, which planCalls cannot take, are returned as imports.
+func (s *settlement) listMintedRaises() (raises []RecordedCall, claims []*plannedImport, err error) {
 	origins := map[topology.ShardID]bool{}
 	for name, pool := range s.pools {
 		if origin := s.Cluster.GetOrigin(name); pool.LimitVersion > 0 || pool.IsDeleted || s.isFrozen(origin) {
@@ -21,8 +21,8 @@ func (s *settlement) listMintedRaises() (raises []RecordedCall, deletedPoolClaim
 		for _, raise := range report.Raises {
 			switch home, isFrozen := s.findFrozenHome(raise.Request.ID); {
 			case !isFrozen:
-			case s.getPool(raise.Request.Pool).IsDeleted:
-				deletedPoolClaims = append(deletedPoolClaims, newImport(home, RecordedCall{ImportedCall: raise}))
+			case raise.Request.Pool == "" || s.getPool(raise.Request.Pool).IsDeleted:
+				claims = append(claims, newImport(home, RecordedCall{ImportedCall: raise}))
 			default:
 				raises = append(raises, RecordedCall{ImportedCall: raise})
 			}
@@ -30,7 +30,7 @@ func (s *settlement) listMintedRaises() (raises []RecordedCall, deletedPoolClaim
 		current.requestNextPage(protocol.RecoveryStepListRaises, report)
 		return nil
 	}))
-	return raises, deletedPoolClaims, err
+	return raises, claims, err
 }
 
 // matchClaims gives both parts of each raise the claim number under which a repeat of the call finds the mint.

@@ -127,13 +127,13 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 		return nil, err
 	}
 	creations := s.planCreations()
-	raises, deletedPoolClaims, err := s.listMintedRaises()
+	raises, claims, err := s.listMintedRaises()
 	if err != nil {
 		return nil, err
 	}
 	imports, err := s.planCalls(append(slices.Clip(s.options.Calls), raises...))
 	if err == nil {
-		imports, err = s.planHolds(slices.Concat(creations, deletedPoolClaims, imports))
+		imports, err = s.planHolds(slices.Concat(creations, claims, imports))
 	}
 	if err == nil {
 		err = s.checkOwnGrants()

@@ -40,6 +40,9 @@ func ParseRecordedCall(line []byte, cluster *topology.Cluster) (call protocol.Im
 		return call, true, item.finish()
 	}
 	call.Response, hasEffect, err = parseRecordedResponse(item.takeValue(fieldResponse), call.Request.Operation)
+	if call.IsClosure() && call.Request.Operation == protocol.OperationGrant { // It proves nothing about its pools.
+		call.Request = protocol.Request{Operation: protocol.OperationCancel, ID: call.Request.ID}
+	}
 	return call, hasEffect, cmp.Or(item.finish(), err)
 }
 
@@ -78,6 +81,11 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 		response.Code = protocol.CodeTimeout
 	case body.Code == refusals[protocol.CodeSoldOut].problem.code && (operation == protocol.OperationGrant || operation == protocol.OperationAdjust):
 		response.Code = protocol.CodeSoldOut
+	case body.Code == refusals[protocol.CodeCancelled].problem.code && operation == protocol.OperationGrant:
+		response.Code = protocol.CodeCancelled
+	case body.Code == refusals[protocol.CodeGrantNotFound].problem.code &&
+		(operation == protocol.OperationConfirm || operation == protocol.OperationExtend || operation == protocol.OperationRelease):
+		response.Code = protocol.CodeGrantNotFound
 	case slices.ContainsFunc(refusals[:], func(known refusal) bool { return known.problem != nil && known.problem.code == body.Code }),
 		slices.ContainsFunc(undeliveredProblems, func(known *Problem) bool { return known.code == body.Code }):
 		return nil, false, nil

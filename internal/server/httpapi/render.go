@@ -52,10 +52,15 @@ func getGrantState(request *protocol.Request, response *protocol.Response) strin
 		return ""
 	}
 	status, isEdit := getStatusCode(request, response), request.Operation == protocol.OperationConfirm || request.Operation == protocol.OperationExtend
-	if isEdit && (status == http.StatusOK || status == http.StatusConflict) || request.Operation == protocol.OperationGrant && status == http.StatusCreated {
+	isSuccess := isEdit && status == http.StatusOK || request.Operation == protocol.OperationGrant && status == http.StatusCreated
+	switch {
+	case isSuccess && response.GrantState == protocol.StateNone: // The shard waits for a settlement.
+		return "unknown"
+	case isSuccess || isEdit && status == http.StatusConflict:
 		return stateNames[response.GrantState]
+	default:
+		return ""
 	}
-	return ""
 }
 
 // appendResponse appends the body of a response. It does not read Replayed, and it reads only request

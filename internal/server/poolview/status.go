@@ -105,6 +105,9 @@ func (reader rowReader) readRow(figures *protocol.PoolFigures, distribution *Dis
 		distribution.Sites = append(distribution.Sites, share)
 	}
 	distribution.PoolStatus = makePoolStatus(sum, currentFree, reader.isComplete && hasOrigin, reader.now.Sub(reader.notBefore), reader.now.UnixMilli())
+	if distribution.Limit == 0 && covered.hasFrozenShard { // A frozen origin has opened the pool for a peer, but lacks its creation.
+		distribution.Complete = false
+	}
 	distribution.limitSharesToAvailable()
 	return protocol.CodeOK
 }

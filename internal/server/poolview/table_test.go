@@ -353,8 +353,12 @@ func TestFrozenShardMakesAbsenceUnknown(t *testing.T) {
 		cluster.createPool("intact", 10)
 		cluster.setCounters(cluster.selectRemoteShard("lost", 0), protocol.PoolCounters{Pool: "lost", Free: 4, KnownLimit: protocol.KnownLimit{Limit: 10}})
 		cluster.setCounters(cluster.layout.GetOrigin("show"), protocol.PoolCounters{Pool: "show", Limit: 10, Free: 3, Quarantined: 7, KnownLimit: protocol.KnownLimit{Limit: 10}})
+		cluster.setCounters(cluster.layout.GetOrigin("uncreated"), protocol.PoolCounters{Pool: "uncreated"})
 		view := cluster.newView(0)
-		expected := []PoolStatus{{Name: "intact", Limit: 10, Available: 10, Complete: true}, {Name: "lost", Limit: 10, Available: 4}, {Name: "show", Limit: 10, Available: 3, Quarantined: 7}}
+		expected := []PoolStatus{
+			{Name: "intact", Limit: 10, Available: 10, Complete: true}, {Name: "lost", Limit: 10, Available: 4},
+			{Name: "show", Limit: 10, Available: 3, Quarantined: 7}, {Name: "uncreated"},
+		}
 		if page := view.ListPools(PoolFilter{}); page.Complete || !slices.Equal(page.Pools, expected) {
 			t.Errorf("got page=%+v", page)
 		}

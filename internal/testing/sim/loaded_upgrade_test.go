@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,8 +32,8 @@ func TestLoadedDirectoriesReplayEveryResponse(t *testing.T) {
 	}
 }
 
-func upgradeAndReplay(t *testing.T, format int, seed uint64) {
-	const freeUnits = 200
+// loadDirectories returns a scenario whose nodes are stopped.
+func loadDirectories(t *testing.T, format int, seed uint64) (*scenario, []storedResponse) {
 	archive, err := zip.OpenReader(fmt.Sprintf("testdata/loaded-format-%d.zip", format))
 	if err != nil {
 		t.Fatal(err)
@@ -45,19 +46,50 @@ func upgradeAndReplay(t *testing.T, format int, seed uint64) {
 	// The state checks need every shard's history from its start. The checkpoints are due at once, so they are converted too.
 	config := Config{Seed: seed, ShardCounts: []int{3, 3}, SkipsStateChecks: true, Tuning: shard.Tuning{CheckpointBytes: 16 << 10}, Trace: openTrace(t)}
 	scenario := &scenario{Simulator: New(config), t: t}
-	nodes := scenario.GetCluster().ListNodes()
-	for _, node := range nodes {
+	for _, node := range scenario.GetCluster().ListNodes() {
 		scenario.Kill(node)
 		scenario.nodes[node].fs = loadArchivedDisk(t, archive, scenario.GetCluster().GetNode(node).Name)
 	}
-	for range seed {
-		scenario.interruptConversion()
-	}
-	scenario.startNodes(nodes)
 	for _, stored := range responses {
 		scenario.oversell.recordRequest(stored.Request)
 	}
 	scenario.oversell.recordRequest(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 1200})
+	return scenario, responses
+}
+
+func TestSettlementRestoresTheClaimsOfRaisesFromEarlierFormats(t *testing.T) {
+	t.Parallel()
+	scenario, responses := loadDirectories(t, 5, 0)
+	lostSite := 1 - scenario.cluster.GetOrigin(showPool).GetSiteIndex()
+	scenario.dropCopyMessages(lostSite)
+	scenario.startNodes(scenario.cluster.ListNodes())
+	scenario.RunFor(witnessDelay)
+	scenario.Destroy(scenario.ListSiteNodes(lostSite)...)
+	scenario.network.observePacket, scenario.network.faults = nil, nil
+	scenario.startNodes(scenario.ListSiteNodes(lostSite))
+	_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(lostSite), AcceptsLoss: true})
+	scenario.require(err == nil, "recover: %v", err)
+	raises := slices.DeleteFunc(responses, func(stored storedResponse) bool {
+		return stored.Request.Operation != protocol.OperationAdjust || stored.Request.Quantity < 0 || stored.Response.Code != protocol.CodeOK ||
+			scenario.getHome(stored.Request.ID).GetSiteIndex() != lostSite
+	})
+	scenario.require(len(raises) > 0, "the fixture has no raise in site=%d", lostSite)
+	unansweredCancel := makeUnansweredCall(protocol.Request{Operation: protocol.OperationCancel, ID: raises[0].Request.ID})
+	scenario.settle(disaster.SettleOptions{AssumesSold: true, Calls: []disaster.RecordedCall{unansweredCancel}})
+	for _, raise := range raises {
+		scenario.expectCode(protocol.CodeIDConflict, lostSite, protocol.Request{Operation: protocol.OperationCancel, ID: raise.Request.ID})
+		scenario.require(scenario.expectCode(protocol.CodeOK, lostSite, raise.Request).Response.Replayed, "raise=%+v was minted again", raise.Request)
+	}
+}
+
+func upgradeAndReplay(t *testing.T, format int, seed uint64) {
+	const freeUnits = 200
+	scenario, responses := loadDirectories(t, format, seed)
+	nodes := scenario.GetCluster().ListNodes()
+	for range seed {
+		scenario.interruptConversion()
+	}
+	scenario.startNodes(nodes)
 	for range 2 {
 		var calls []*Call
 		for index, stored := range responses {

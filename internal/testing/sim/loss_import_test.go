@@ -92,17 +92,22 @@ func TestRepeatOfAForcedRecoveryContinuesIt(t *testing.T) {
 	scenario.require(err == nil && results[0].Incarnation == 1, "results=%+v and err=%v, expected incarnation=1", results, err)
 }
 
+// dropCopyMessages lasts until observePacket is reset.
+func (scenario *scenario) dropCopyMessages(lostSite int) {
+	scenario.network.observePacket = func(_, _ topology.NodeID, packet *protocol.Packet) {
+		if scenario.network.faults = nil; len(packet.CopyMessages) > 0 {
+			scenario.network.faults = []*LinkFault{{From: scenario.ListSiteNodes(lostSite), To: scenario.cluster.ListNodes(), LossProbability: 1}}
+		}
+	}
+}
+
 // newSiteWithLostRaise destroys the home of a minted raise before its claim reaches an off-site copy.
 func newSiteWithLostRaise(t *testing.T, hasRejectedClaim bool) (_ *scenario, raise protocol.Request, lostSite int) {
 	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
 	lostSite = 1 - scenario.cluster.GetOrigin(showPool).GetSiteIndex()
 	raise = makeAdjustment(scenario.MakeID(lostSite), 5)
 	scenario.RunFor(witnessDelay)
-	scenario.network.observePacket = func(_, _ topology.NodeID, packet *protocol.Packet) {
-		if scenario.network.faults = nil; len(packet.CopyMessages) > 0 {
-			scenario.network.faults = []*LinkFault{{From: scenario.ListSiteNodes(lostSite), To: scenario.cluster.ListNodes(), LossProbability: 1}}
-		}
-	}
+	scenario.dropCopyMessages(lostSite)
 	if hasRejectedClaim {
 		scenario.expectCode(protocol.CodeLimitTooLarge, lostSite, makeAdjustment(raise.ID, protocol.MaxUnits))
 	}
@@ -195,4 +200,46 @@ func TestUnansweredReleasePrecedesOneThatReportedNoUnits(t *testing.T) {
 	scenario.settle(disaster.SettleOptions{Calls: append(calls, makeUnansweredCall(unanswered))})
 	replay := scenario.expectCode(protocol.CodeOK, lostSite, unanswered)
 	scenario.require(replay.Response.Released == 3, "released=%d, expected 3", replay.Response.Released)
+}
+
+func TestSettlementKeepsAnIDClosed(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 3, false)
+	home := scenario.cluster.GetBroker(showPool, lostSite)
+	closed, cancelled, granted := makeGrant(scenario.MakeShardID(home), 1), makeGrant(scenario.MakeShardID(home), 1), makeGrant(scenario.MakeShardID(home), 1)
+	release := makeRelease(closed.ID, "refund", 0)
+	scenario.expectCode(protocol.CodeGrantNotFound, lostSite, release)
+	scenario.expectCode(protocol.CodeOK, lostSite, granted)
+	scenario.replaceSite(lostSite)
+	makeRefusedCall := func(request protocol.Request, code protocol.Code) disaster.RecordedCall {
+		return disaster.RecordedCall{ImportedCall: protocol.ImportedCall{Request: request, Response: &protocol.Response{Code: code}}}
+	}
+	scenario.settle(disaster.SettleOptions{Calls: append([]disaster.RecordedCall{
+		makeUnansweredCall(closed), makeRefusedCall(release, protocol.CodeGrantNotFound),
+		makeRefusedCall(protocol.Request{Operation: protocol.OperationCancel, ID: cancelled.ID}, protocol.CodeCancelled),
+		makeRefusedCall(protocol.Request{Operation: protocol.OperationCancel, ID: granted.ID}, protocol.CodeCancelled),
+	}, scenario.ListRecordedCalls()...)})
+	scenario.expectCode(protocol.CodeCancelled, lostSite, closed)
+	scenario.expectCode(protocol.CodeGrantNotFound, lostSite, release)
+	scenario.expectCode(protocol.CodeCancelled, lostSite, cancelled)
+	scenario.require(scenario.expectCode(protocol.CodeOK, lostSite, granted).Response.GrantState == protocol.StateConfirmed, "a closure has cancelled id=%q", granted.ID)
+}
+
+func TestRecoveredSiteSellsNothingOfAPoolWhoseCloseItHasLost(t *testing.T) {
+	t.Parallel()
+	for lostSite := range 2 {
+		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
+		scenario.RunFor(witnessDelay)
+		scenario.dropCopyMessages(lostSite)
+		scenario.expectCode(protocol.CodeOK, lostSite, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", lostSite))
+		scenario.network.observePacket = nil
+		scenario.replaceSite(lostSite)
+		for range 2 {
+			for _, shard := range scenario.listSiteShards(lostSite) {
+				grant := makeGrant(scenario.cluster.FormatIDPrefix(shard)+scenario.MakeID(lostSite), 1)
+				scenario.expectCode(protocol.CodePoolClosed, lostSite, grant)
+			}
+			scenario.settleFromHistory()
+		}
+	}
 }
