@@ -64,8 +64,14 @@ func (s *Store) findOffsets(key string) []int64 {
 	return latest.offsets
 }
 
+// hashRecordKey puts a leading control character, which marks a record about another key, in the low bits only. The
+// entries of one id are then adjacent, and its lookups share one miss of the cache and the TLB.
 func (s *Store) hashRecordKey(key []byte) uint64 {
-	return siphash.Hash(s.options.HashKey[0], s.options.HashKey[1], key) >> (64 - hashBitCount)
+	var prefixBits uint64
+	if len(key) > 0 && key[0] < ' ' {
+		prefixBits, key = uint64(key[0])+1, key[1:]
+	}
+	return siphash.Hash(s.options.HashKey[0], s.options.HashKey[1], key)>>(64-hashBitCount) ^ prefixBits
 }
 
 // prepareReadBuffer sizes readBuffer for the records between the seek points around offset, and the checksum before them.
