@@ -1,5 +1,10 @@
 package recordlog
 
+import (
+	"slices"
+	"sync"
+)
+
 const (
 	// maxTableEntryCount bounds the pause for resizing one table.
 	maxTableEntryCount = 16 << 10
@@ -8,6 +13,9 @@ const (
 	maxRunLength = 8
 	// insertGroupSize is the number of inserts whose cache misses overlap.
 	insertGroupSize = 64
+	// backgroundEntryCount is the number of inserts, about 1.5 ms of work, that are worth a goroutine. Lookups keep a
+	// leader's queue shorter, so this mostly takes the followers' indexes off the event loop.
+	backgroundEntryCount = 4096
 )
 
 // recordIndex maps key hashes to log offsets by extendible hashing: the leading
@@ -20,6 +28,9 @@ type recordIndex struct {
 	queued []indexEntry
 	// prefetchSum keeps the compiler from removing the loads that fill the cache.
 	prefetchSum byte
+	// waitForInserts is nil unless a goroutine owns the tables. It returns the entries that insertEntries has left. Every
+	// use of the tables waits first, so no result depends on that goroutine's timing.
+	waitForInserts func() []indexEntry
 }
 
 type indexEntry struct {
@@ -29,17 +40,42 @@ type indexEntry struct {
 
 // addEntry is a deferred insertEntry. Lookups and removals must follow insertQueuedEntries.
 func (x *recordIndex) addEntry(hash uint64, offset int64) {
-	if x.queued = append(x.queued, indexEntry{hash, offset}); len(x.queued) == insertGroupSize {
-		x.insertQueuedEntries()
+	if x.queued = append(x.queued, indexEntry{hash, offset}); len(x.queued) == backgroundEntryCount {
+		entries := x.queued
+		x.queued = x.finishBackgroundInserts()
+		// A caller that arrives before the goroutine has started does the work itself.
+		x.waitForInserts = sync.OnceValue(func() []indexEntry { return x.insertEntries(entries, false) })
+		go x.waitForInserts()
 	}
 }
 
-func (x *recordIndex) insertQueuedEntries() {
-	x.prefetchEntries(x.queued)
-	for _, entry := range x.queued {
-		x.insertEntry(entry.hash, entry.offset)
+func (x *recordIndex) finishBackgroundInserts() (emptyBuffer []indexEntry) {
+	if x.waitForInserts == nil {
+		return nil
 	}
-	x.queued = x.queued[:0]
+	remaining := x.waitForInserts()
+	x.waitForInserts = nil
+	return x.insertEntries(remaining, true)
+}
+
+func (x *recordIndex) insertQueuedEntries() {
+	if x.finishBackgroundInserts(); len(x.queued) > 0 {
+		x.queued = x.insertEntries(x.queued, true)
+	}
+}
+
+// insertEntries overwrites entries with those that insertEntry has declined, in order.
+func (x *recordIndex) insertEntries(entries []indexEntry, canReadLog bool) (remaining []indexEntry) {
+	remaining = entries[:0]
+	for group := range slices.Chunk(entries, insertGroupSize) {
+		x.prefetchEntries(group)
+		for _, entry := range group {
+			if !x.insertEntry(entry.hash, entry.offset, canReadLog) {
+				remaining = append(remaining, entry)
+			}
+		}
+	}
+	return remaining
 }
 
 // prefetchEntries overlaps the misses of the cache and the TLB that each access to a large index has.
@@ -63,23 +99,28 @@ func (x *recordIndex) appendOffsets(offsets []int64, hash uint64) []int64 {
 	return offsets
 }
 
-// insertEntry requires offset to exceed the offsets already stored under hash.
-func (x *recordIndex) insertEntry(hash uint64, offset int64) {
+// insertEntry requires offset to exceed the offsets already stored under hash. Without canReadLog it declines a full
+// run, and therefore every later entry of that hash too.
+func (x *recordIndex) insertEntry(hash uint64, offset int64, canReadLog bool) (isInserted bool) {
 	if x.getTable(hash).isFull() {
 		x.growTable(hash)
 	}
 	table := x.getTable(hash)
 	start, end := table.findRun(hash)
 	if end-start >= maxRunLength {
+		if !canReadLog {
+			return false
+		}
 		for slot := end - 1; slot >= start; slot-- { // The oldest goes, as ReadVersions requires.
 			if x.isSameKey(table.slots.getOffset(slot), offset) {
 				table.shiftAndSet(start, slot, hash, offset)
-				return
+				return true
 			}
 		}
 	}
 	table.shiftAndSet(start, table.findEmptySlot(end), hash, offset)
 	table.entryCount++
+	return true
 }
 
 // growTable replaces the table of hash with a larger one, or with two.
@@ -120,8 +161,11 @@ func (x *recordIndex) createTable(hash uint64, depth, entryCount int) *indexTabl
 }
 
 func (x *recordIndex) release() {
+	if x.waitForInserts != nil {
+		x.waitForInserts()
+	}
 	for _, table := range x.directory {
 		table.region.release()
 	}
-	x.directory, x.queued = nil, nil
+	x.directory, x.queued, x.waitForInserts = nil, nil, nil
 }

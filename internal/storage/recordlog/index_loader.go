@@ -78,7 +78,7 @@ func (l *indexLoader) fillTable(index *recordIndex, position int) {
 	for member := range group {
 		entries := group[member].entries
 		for slot := range entries.getLength() {
-			index.insertEntry(entries.getHash(slot), entries.getOffset(slot))
+			index.insertEntry(entries.getHash(slot), entries.getOffset(slot), true)
 		}
 		group[member].release()
 	}

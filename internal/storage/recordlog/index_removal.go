@@ -18,6 +18,7 @@ func (x *recordIndex) removeEntries(entries []indexEntry) {
 
 // shrinkTable replaces the first table that is too large for its entries, and reports whether there was one.
 func (x *recordIndex) shrinkTable() bool {
+	x.insertQueuedEntries()
 	position := slices.IndexFunc(x.directory, func(table *indexTable) bool {
 		return table.entryCount*100 < (table.homeCount-2*overflowSlotCount)*shrinkLoadPercent
 	})

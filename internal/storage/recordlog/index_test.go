@@ -30,7 +30,7 @@ func TestIndexFindsEveryEntryWithin16BytesEach(t *testing.T) {
 	hashes := make([]uint64, entryCount)
 	for position := range hashes {
 		hashes[position] = random.Uint64N(1 << hashBitCount)
-		index.insertEntry(hashes[position], int64(position))
+		index.insertEntry(hashes[position], int64(position), true)
 		if position%100 == 0 && index.getMemorySize() > 16*position+2*os.Getpagesize() {
 			t.Fatalf("memorySize=%d at entryCount=%d", index.getMemorySize(), position)
 		}
@@ -54,7 +54,7 @@ func TestIndexKeepsTheLatestOffsetOfCollidingKeys(t *testing.T) {
 		latestOffsets := map[int]int64{}
 		for position, key := range keys {
 			latestOffsets[key] = firstOffset + int64(position)
-			index.insertEntry(hashKey(key), latestOffsets[key])
+			index.insertEntry(hashKey(key), latestOffsets[key], true)
 		}
 		for key, expected := range latestOffsets {
 			offsets := index.appendOffsets(nil, hashKey(key))
@@ -64,4 +64,29 @@ func TestIndexKeepsTheLatestOffsetOfCollidingKeys(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Frequent keys fill their runs, so the goroutine leaves them to the caller.
+func TestBackgroundInsertsEqualImmediateOnes(t *testing.T) {
+	random := storagetest.NewRandom(0)
+	var keys []int // The race detector reports a call of isSameKey from the goroutine.
+	hashKey := func(key int) uint64 { return uint64(key/2) * 0x9e3779b97f4a7c15 >> (64 - hashBitCount) }
+	isSameKey := func(first, second int64) bool { return keys[first] == keys[second] }
+	deferred, immediate := newTestIndex(t, isSameKey), newTestIndex(t, isSameKey)
+	for round := range 8 {
+		for range random.IntN(4 * backgroundEntryCount) {
+			key, offset := random.IntN([...]int{20, 1 << 20}[random.IntN(2)]), int64(len(keys))
+			keys = append(keys, key)
+			deferred.addEntry(hashKey(key), offset)
+			immediate.insertEntry(hashKey(key), offset, true)
+		}
+		if round%2 == 0 {
+			deferred.shrinkTable()
+		}
+		for _, key := range keys {
+			if actual, expected := deferred.appendOffsets(nil, hashKey(key)), immediate.appendOffsets(nil, hashKey(key)); !slices.Equal(actual, expected) {
+				t.Fatalf("round=%d key=%d: offsets=%v, expected %v", round, key, actual, expected)
+			}
+		}
+	}
 }

@@ -1,6 +1,6 @@
 // Package recordlog stores a replica's outcomes in an indexed log, and compacts it. Methods of Store and
-// their callbacks run on the caller's event loop. Only Open starts goroutines, which change no file and
-// end before it returns.
+// their callbacks run on the caller's event loop. Its goroutines only build the index, and no result
+// depends on their timing.
 package recordlog
 
 import (
