@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/maphash"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -71,17 +72,55 @@ func rangeOperations(data []byte, visit func(kind operationKind, key, value []by
 // batch is a leader's uncommitted batch, indexed so that the leader can read its own records.
 type batch struct {
 	data []byte
-	// recordOffsets maps a slot to the offset of the last put of a key. A key's slot is its hash, or
-	// the next one that no other key uses. Unlike string keys, slots need no allocation.
-	recordOffsets map[uint64]int
+	// slots is a hash table with linear probing, of the last put of each key. Its length is a power of two. A grant
+	// probes every uncommitted batch twice, for which a map took 7% of a busy event loop.
+	slots    []recordSlot
+	keyCount int
 }
 
-func newBatch() *batch { return &batch{recordOffsets: map[uint64]int{}} }
+// recordSlot is empty if position is 0.
+type recordSlot struct {
+	hash uint32
+	// position is the offset of the operation, plus one.
+	position uint32
+}
+
+// slotsPerKey keeps most probes for an absent key to one slot.
+const slotsPerKey, minSlotCount = 4, 16
+
+// batchHashSeed is random, so that callers cannot choose colliding ids. No result depends on it.
+var batchHashSeed = maphash.MakeSeed()
+
+func hashBatchKey(key string) uint32 { return uint32(maphash.String(batchHashSeed, key)) }
+
+func newBatch() *batch { return &batch{slots: make([]recordSlot, minSlotCount)} }
 
 func (b *batch) putRecord(key string, value []byte) {
-	slot, _, _ := b.findRecord(xxhash.Sum64String(key), key)
-	b.recordOffsets[slot] = len(b.data)
+	hash := hashBatchKey(key)
+	slot, _, found := b.findRecord(hash, key)
+	*slot = recordSlot{hash, uint32(len(b.data)) + 1}
 	b.data = appendOperation(b.data, operationPutRecord, key, value)
+	if found {
+		return
+	}
+	if b.keyCount++; b.keyCount*slotsPerKey > len(b.slots) {
+		b.doubleSlots()
+	}
+}
+
+func (b *batch) doubleSlots() {
+	doubled := make([]recordSlot, 2*len(b.slots))
+	mask := uint32(len(doubled) - 1)
+	for _, slot := range b.slots {
+		if slot.position != 0 {
+			index := slot.hash & mask
+			for doubled[index].position != 0 {
+				index = (index + 1) & mask
+			}
+			doubled[index] = slot
+		}
+	}
+	b.slots = doubled
 }
 
 // putDigest appends a record of the batch's hash. Only the record log tells two histories of a shard apart, and one that
@@ -92,19 +131,25 @@ func (b *batch) putDigest() {
 	b.data = appendOperation(b.data, operationPutRecord, recordlog.DigestKey, digest[:])
 }
 
-func (b *batch) findRecord(hash uint64, key string) (slot uint64, value []byte, found bool) {
-	for slot = hash; ; slot++ {
-		offset, isUsed := b.recordOffsets[slot]
-		if !isUsed {
+// findRecord returns the slot of key, or the empty one where it belongs.
+func (b *batch) findRecord(hash uint32, key string) (slot *recordSlot, value []byte, found bool) {
+	mask := uint32(len(b.slots) - 1)
+	for index := hash & mask; ; index = (index + 1) & mask {
+		if slot = &b.slots[index]; slot.position == 0 {
 			return slot, nil, false
+		} else if slot.hash != hash {
+			continue
 		}
-		if _, storedKey, value, _ := decodeOperation(b.data[offset:]); string(storedKey) == key {
+		if _, storedKey, value, _ := decodeOperation(b.data[slot.position-1:]); string(storedKey) == key {
 			return slot, value, true
 		}
 	}
 }
 
 func (b *batch) reset() {
-	b.data = b.data[:0]
-	clear(b.recordOffsets)
+	if len(b.slots) > max(minSlotCount, 8*slotsPerKey*b.keyCount) { // After a burst, small batches clear small tables.
+		b.slots = b.slots[:len(b.slots)/2]
+	}
+	clear(b.slots)
+	b.data, b.keyCount = b.data[:0], 0
 }

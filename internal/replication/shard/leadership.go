@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -90,7 +88,7 @@ func (l *Leadership) PutRecord(key string, value []byte) {
 // GetRecord returns the latest value of key, committed or not. The value is valid until the next call
 // on the Leadership or its ReplicaManager. An error also stops the ReplicaManager.
 func (l *Leadership) GetRecord(key string) (value []byte, found bool, err error) {
-	hash := xxhash.Sum64String(key)
+	hash := hashBatchKey(key)
 	if _, value, found = l.open.findRecord(hash, key); found || l.hasEnded {
 		return value, found, nil
 	}
