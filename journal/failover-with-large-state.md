@@ -6,7 +6,7 @@ With 200,000 pools or 3 million holds on three nodes, one kill caused an electio
 A new leader sorted and decoded every row on the event loop. That took longer than the election timeout of
 350 ms, so it lost every shard that it led, and each successor did the same.
 
-`benchmarks/failover` reproduces it. All figures here are from nodes with `GOMAXPROCS=2` on a shared 32-core machine
+`benchmarks/state failover` reproduces it. All figures here are from nodes with `GOMAXPROCS=2` on a shared 32-core machine
 with a load average of 10 to 80, so they are noisy and pessimistic. Loop iterations were timed by a temporary patch.
 
 | `0bc6e99` | Longest wait | Terms for one restart | Longest iteration |

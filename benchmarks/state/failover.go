@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/client"
-	"github.com/escrowd/escrowd/internal/tools/devcluster"
 )
 
 const (
@@ -16,14 +15,8 @@ const (
 	// steadyDuration is the length of the first phase, and the time for which load continues after a recovery.
 	steadyDuration  = 5 * time.Second
 	recoveryTimeout = 90 * time.Second
-	pollInterval    = 200 * time.Millisecond
+	pollInterval    = 100 * time.Millisecond
 )
-
-type site struct {
-	options
-	cluster *devcluster.Cluster
-	client  *client.Client
-}
 
 type phase struct {
 	name              string
@@ -31,8 +24,12 @@ type phase struct {
 	run               func(context.Context) error
 }
 
-func (site *site) runPhases(ctx context.Context) (err error) {
-	name := site.cluster.GetLayout().Sites[0].Nodes[0].Name
+// measureFailover fails if a call waits over maxWait, or if a phase starts more terms than it does on an empty site.
+func (site *site) measureFailover(ctx context.Context) (err error) {
+	if err := site.createState(ctx); err != nil {
+		return err
+	}
+	name := site.getNode(0).Name
 	killNode := func(ctx context.Context) error {
 		return errors.Join(site.cluster.KillNode(name), sleepFor(ctx, site.downtime))
 	}
@@ -60,20 +57,14 @@ func (site *site) measurePhase(ctx context.Context, phase phase) error {
 	if err != nil {
 		return err
 	}
-	startedAt, stop := time.Now(), make(chan struct{})
-	var runErr error
-	go func() {
-		defer close(stop)
-		runErr = phase.run(ctx)
-	}()
-	result := site.runLoad(ctx, stop)
+	startedAt := time.Now()
+	result, runErr := site.runUnderLoad(ctx, phase.run)
 	termSumAfter, err := site.sumTerms(ctx)
 	if err != nil {
 		return errors.Join(runErr, err)
 	}
-	slices.Sort(result.waits)
 	callCount, termCount := len(result.waits), termSumAfter-termSumBefore
-	p99, longest := result.waits[callCount*99/100], result.waits[callCount-1]
+	p99, longest := result.getPercentile(99), result.getPercentile(100)
 	fmt.Printf("%-8s %9.1f %8d %7d %9d %9d %10d\n", phase.name, time.Since(startedAt).Seconds(),
 		callCount, result.failureCount, p99.Milliseconds(), longest.Milliseconds(), termCount)
 	if result.failureCount > 0 || longest > maxWait || termCount > phase.expectedTermCount {
