@@ -19,7 +19,7 @@ func newIndex() Index {
 	isLess := func(left, right Entry) bool {
 		return left.Rank < right.Rank || left.Rank == right.Rank && left.Key < right.Key
 	}
-	return Index{btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
+	return Index{btree.NewBTreeGOptions(isLess, treeOptions)}
 }
 
 // Clone returns a copy-on-write copy, which no Table updates.

@@ -25,20 +25,14 @@ type RankFunc func(key, value string) Ranks
 
 // Table maps keys to values. It is not safe for concurrent use, but its clones are independent of it.
 type Table struct {
-	rows    *btree.Map[string, storedRow]
+	rows    *btree.BTreeG[storedRow]
 	rankRow RankFunc
 	indexes [MaxIndexCount]Index
 }
 
-type storedRow struct {
-	value string
-	// isIndexed is false if the row is in no index, so that replacing it need not decode value.
-	isIndexed bool
-}
-
 // New returns an empty table.
 func New(rankRow RankFunc) *Table {
-	table := &Table{rows: &btree.Map[string, storedRow]{}, rankRow: rankRow}
+	table := &Table{rows: btree.NewBTreeGOptions(isRowBefore, treeOptions), rankRow: rankRow}
 	for id := range table.indexes {
 		table.indexes[id] = newIndex()
 	}
@@ -56,8 +50,8 @@ func (table *Table) Clone() *Table {
 
 // Get returns the value of key.
 func (table *Table) Get(key string) (value string, found bool) {
-	row, found := table.rows.Get(key)
-	return row.value, found
+	row, found := table.rows.Get(makeRow(key, len(key)))
+	return row.getValue(), found
 }
 
 // CountRows returns the number of rows.
@@ -65,31 +59,31 @@ func (table *Table) CountRows() int { return table.rows.Len() }
 
 // GetKeyAt returns the key that rowOffset other keys precede.
 func (table *Table) GetKeyAt(rowOffset int) (key string, found bool) {
-	key, _, found = table.rows.GetAt(rowOffset)
-	return key, found
+	row, found := table.rows.GetAt(rowOffset)
+	return row.getKey(), found
 }
 
 // Put copies a row into the table.
 func (table *Table) Put(key, value []byte) {
-	row := string(key) + string(value) // One allocation, and one object for the garbage collector to mark.
-	storedKey, storedValue := row[:len(key)], row[len(key):]
-	ranks := table.rankRow(storedKey, storedValue)
-	previous, _ := table.rows.Set(storedKey, storedRow{value: storedValue, isIndexed: ranks != Ranks{}})
-	table.updateIndexes(storedKey, table.getRanks(storedKey, previous), ranks)
+	row := makeRow(string(key)+string(value), len(key))
+	ranks := table.rankRow(row.getKey(), row.getValue())
+	row.isIndexed = ranks != Ranks{}
+	previous, _ := table.rows.Set(row)
+	table.updateIndexes(row.getKey(), table.getRanks(previous), ranks)
 }
 
 // Delete removes the row of key, if there is one.
 func (table *Table) Delete(key string) {
-	if previous, found := table.rows.Delete(key); found {
-		table.updateIndexes(key, table.getRanks(key, previous), Ranks{})
+	if previous, found := table.rows.Delete(makeRow(key, len(key))); found {
+		table.updateIndexes(key, table.getRanks(previous), Ranks{})
 	}
 }
 
-func (table *Table) getRanks(key string, row storedRow) Ranks {
+func (table *Table) getRanks(row storedRow) Ranks {
 	if !row.isIndexed {
 		return Ranks{}
 	}
-	return table.rankRow(key, row.value)
+	return table.rankRow(row.getKey(), row.getValue())
 }
 
 func (table *Table) updateIndexes(key string, previous, current Ranks) {
@@ -106,10 +100,10 @@ func (table *Table) updateIndexes(key string, previous, current Ranks) {
 	}
 }
 
-// RangeRows yields the rows whose keys are at least start, in key order. The table must not change meanwhile.
+// RangeRows yields the rows from start on, in key order except among those with HashedPrefix. The table must not change meanwhile.
 func (table *Table) RangeRows(start string) iter.Seq2[string, string] {
 	return func(yield func(key, value string) bool) {
-		table.rows.Ascend(start, func(key string, row storedRow) bool { return yield(key, row.value) })
+		table.rows.Ascend(makeRow(start, len(start)), func(row storedRow) bool { return yield(row.getKey(), row.getValue()) })
 	}
 }
 
