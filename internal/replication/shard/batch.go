@@ -91,7 +91,11 @@ const slotsPerKey, minSlotCount = 4, 16
 // batchHashSeed is random, so that callers cannot choose colliding ids. No result depends on it.
 var batchHashSeed = maphash.MakeSeed()
 
-func hashBatchKey(key string) uint32 { return uint32(maphash.String(batchHashSeed, key)) }
+// hashBatchKey gives the records about one id the same first slot, and so one cache miss.
+func hashBatchKey(key string) uint32 {
+	baseKey, kind := recordlog.SplitKey(key)
+	return uint32(maphash.String(batchHashSeed, baseKey) + kind<<24)
+}
 
 func newBatch() *batch { return &batch{slots: make([]recordSlot, minSlotCount)} }
 

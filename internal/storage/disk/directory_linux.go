@@ -45,11 +45,11 @@ func IsCached(file File, offset int64) bool {
 	}) == nil
 }
 
-func (f osFile) wouldBlock(buffer []byte, offset int64) (wouldBlock bool) {
+func (f osFile) tryRead(buffer []byte, offset int64) (isFilled, wouldBlock bool) {
 	_ = f.runWithDescriptor("read", func(descriptor uintptr) error { // The caller's read reports any error.
 		count, err := unix.Preadv2(int(descriptor), [][]byte{buffer}, offset, unix.RWF_NOWAIT)
-		wouldBlock = errors.Is(err, unix.EAGAIN) || err == nil && count < len(buffer)
+		isFilled, wouldBlock = err == nil && count == len(buffer), errors.Is(err, unix.EAGAIN) || err == nil && count < len(buffer)
 		return nil
 	})
-	return wouldBlock
+	return isFilled, wouldBlock
 }

@@ -54,10 +54,15 @@ func WriteAndSync(file File, data []byte, offset int64) error {
 	return file.Sync()
 }
 
-// WouldBlock reports whether filling buffer from offset is known to wait for the disk. It may overwrite buffer.
-func WouldBlock(file File, buffer []byte, offset int64) bool {
-	prober, canProbe := file.(interface{ wouldBlock([]byte, int64) bool })
-	return canProbe && prober.wouldBlock(buffer, offset)
+// TryRead fills buffer from offset if that is known not to wait for the disk, and reports whether it is known to wait.
+// It may overwrite buffer in any case.
+func TryRead(file File, buffer []byte, offset int64) (isFilled, wouldBlock bool) {
+	if reader, canTry := file.(interface {
+		tryRead([]byte, int64) (bool, bool)
+	}); canTry {
+		return reader.tryRead(buffer, offset)
+	}
+	return false, false
 }
 
 // Executor runs blocking work on behalf of an event loop.

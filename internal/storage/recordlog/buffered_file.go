@@ -75,9 +75,14 @@ func (f *bufferedFile) captureRange(start, end int64) bufferedFile {
 	return captured
 }
 
-// isCached reports whether readAt would return a short range without waiting for the disk.
-func (f *bufferedFile) isCached(buffer []byte, offset int64) bool {
-	return offset >= f.durableSize || !disk.WouldBlock(f.file, buffer[:min(int64(len(buffer)), f.durableSize-offset)], offset)
+// tryReadAt reports whether it has filled buffer, and whether readAt would return that short range without waiting for the disk.
+func (f *bufferedFile) tryReadAt(buffer []byte, offset int64) (isFilled, isCached bool) {
+	if offset >= f.durableSize {
+		return false, true
+	}
+	durablePart := buffer[:min(int64(len(buffer)), f.durableSize-offset)]
+	isFilled, wouldBlock := disk.TryRead(f.file, durablePart, offset)
+	return isFilled && len(durablePart) == len(buffer), !wouldBlock
 }
 
 func (f *bufferedFile) getBufferedSize() int { return len(f.writing) + len(f.pending) }

@@ -187,7 +187,7 @@ func (c *Compaction) copyRange(done func(error)) {
 	}, func(err error) {
 		if err == nil {
 			s.index.removeEntries(dropped)
-			clear(s.lookups[:])
+			s.lookup.length = 0
 			if c.offset == c.inputs[0].endOffset {
 				c.inputs = c.inputs[1:]
 			}
@@ -217,7 +217,7 @@ func (c *Compaction) commitOutput(done func(error)) {
 		// Only recovery can tell whether a failed rename has taken effect.
 		if s.err = cmp.Or(s.err, commitErr); err == nil {
 			s.segments, c.output = slices.Replace(s.segments, first, first+len(replaced), output.segment), nil
-			c.replaced = replaced
+			c.replaced, s.ranges = replaced, nil
 		}
 		done(err)
 	})

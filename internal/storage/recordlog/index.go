@@ -89,14 +89,18 @@ func (x *recordIndex) getTable(hash uint64) *indexTable {
 	return x.directory[hash>>(hashBitCount-x.depth)]
 }
 
-// appendOffsets appends the offsets stored under hash, highest first.
-func (x *recordIndex) appendOffsets(offsets []int64, hash uint64) []int64 {
+// appendEntries appends the entries from minHash to maxHash, which must be of one table, the highest offset of each hash first.
+func (x *recordIndex) appendEntries(entries []indexEntry, minHash, maxHash uint64) []indexEntry {
 	x.insertQueuedEntries()
-	table := x.getTable(hash)
-	for slot, end := table.findRun(hash); slot < end; slot++ {
-		offsets = append(offsets, table.slots.getOffset(slot))
+	table := x.getTable(minHash)
+	for slot, lastHomeSlot := table.getHomeSlot(minHash), table.getHomeSlot(maxHash); ; slot++ {
+		switch hash, offset := table.slots.getHash(slot), table.slots.getOffset(slot); {
+		case offset < 0 && slot >= lastHomeSlot, hash > maxHash:
+			return entries
+		case offset >= 0 && hash >= minHash:
+			entries = append(entries, indexEntry{hash, offset})
+		}
 	}
-	return offsets
 }
 
 // insertEntry requires offset to exceed the offsets already stored under hash. Without canReadLog it declines a full

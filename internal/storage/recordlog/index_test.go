@@ -90,3 +90,23 @@ func TestBackgroundInsertsEqualImmediateOnes(t *testing.T) {
 		}
 	}
 }
+
+func (x *recordIndex) appendOffsets(offsets []int64, hash uint64) []int64 {
+	for _, entry := range x.appendEntries(nil, hash&^maxKeyKind, hash|maxKeyKind) {
+		if entry.hash == hash {
+			offsets = append(offsets, entry.offset)
+		}
+	}
+	return offsets
+}
+
+func TestRangeOfEntriesCrossesAnEmptyHomeSlot(t *testing.T) {
+	table := newIndexTable(0, 1000, 0)
+	index := recordIndex{directory: []*indexTable{table}}
+	const hash = 1 << (hashBitCount - 1)
+	index.addEntry(hash, 7)
+	minHash := uint64(hash - hash/100)
+	if entries := index.appendEntries(nil, minHash, hash); table.getHomeSlot(minHash) == table.getHomeSlot(hash) || !slices.Equal(entries, []indexEntry{{hash, 7}}) {
+		t.Errorf("entries=%v, expected the one of hash=%d", entries, uint64(hash))
+	}
+}

@@ -2,7 +2,6 @@ package recordlog
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/dchest/siphash"
 
@@ -23,7 +22,7 @@ func (s *Store) Get(key string) (value []byte, found bool, err error) {
 			return nil, false, err
 		case string(candidate.getKey()) == key:
 			return candidate.getValue(), true, nil
-		case s.hashRecordKey(candidate.getKey()) != s.hashRecordKey(s.lookups[0].key):
+		case s.hashRecordKey(candidate.getKey()) != s.lookup.hash:
 			return nil, false, s.newLookupError(offset) // A misdirected write replaced it.
 		}
 	}
@@ -36,75 +35,84 @@ func (s *Store) IsCached(key string) bool {
 		return true
 	}
 	offsets := s.findOffsets(key)
-	if len(offsets) == 0 {
-		return true
-	}
-	segment, point := s.prepareReadBuffer(offsets[0])
-	return segment.content.isCached(s.readBuffer, point.position-storage.ChecksumSize)
+	return len(offsets) == 0 || s.ranges.findRange(s.findSegment(offsets[0]), offsets[0]).tryRead()
 }
 
-// lookup is the index's entries for key, as of length, which is 0 if they are not valid.
+// lookup is the index's entries for the keys that share baseKey, as of length, which is 0 if they are not valid.
 type lookup struct {
-	key     []byte
+	baseKey  []byte
+	baseHash uint64
+	entries  []indexEntry
+	length   int64
+	// hash and offsets are those of the last key.
+	hash    uint64
 	offsets []int64
-	length  int64
 }
 
-// findOffsets moves the lookup of key to lookups[0]. A write calls IsCached and then Get for two keys, and so probes the
-// index once for each.
+// findOffsets returns the offsets under the hash of key, highest first. A write calls IsCached and then Get for its id and
+// for a record about that id, which together probe the index once.
 func (s *Store) findOffsets(key string) []int64 {
-	latest := &s.lookups[0]
-	if string(latest.key) != key {
-		s.lookups[0], s.lookups[1] = s.lookups[1], s.lookups[0]
+	latest := &s.lookup
+	baseKey, kind := SplitKey(key)
+	if latest.length != s.GetLength() || string(latest.baseKey) != baseKey {
+		latest.baseKey, latest.length = append(latest.baseKey[:0], baseKey...), s.GetLength()
+		latest.baseHash = s.hashBaseKey(latest.baseKey)
+		latest.entries = s.index.appendEntries(latest.entries[:0], latest.baseHash&^maxKeyKind, latest.baseHash|maxKeyKind)
 	}
-	if latest.length != s.GetLength() || string(latest.key) != key {
-		latest.key, latest.length = append(latest.key[:0], key...), s.GetLength()
-		latest.offsets = s.index.appendOffsets(latest.offsets[:0], s.hashRecordKey(latest.key))
+	latest.hash, latest.offsets = latest.baseHash^kind, latest.offsets[:0]
+	for _, entry := range latest.entries {
+		if entry.hash == latest.hash {
+			latest.offsets = append(latest.offsets, entry.offset)
+		}
 	}
 	return latest.offsets
 }
 
-// hashRecordKey puts a leading control character, which marks a record about another key, in the low bits only. The
-// entries of one id are then adjacent, and its lookups share one miss of the cache and the TLB.
-func (s *Store) hashRecordKey(key []byte) uint64 {
-	var prefixBits uint64
-	if len(key) > 0 && key[0] < ' ' {
-		prefixBits, key = uint64(key[0])+1, key[1:]
+// maxKeyKind is the last control character.
+const maxKeyKind = ' ' - 1
+
+// SplitKey removes a leading control character, which marks a record about another key, and returns it as kind.
+func SplitKey[Key string | []byte](key Key) (baseKey Key, kind uint64) {
+	if len(key) > 0 && key[0] > 0 && key[0] <= maxKeyKind {
+		return key[1:], uint64(key[0])
 	}
-	return siphash.Hash(s.options.HashKey[0], s.options.HashKey[1], key)>>(64-hashBitCount) ^ prefixBits
+	return key, 0
 }
 
-// prepareReadBuffer sizes readBuffer for the records between the seek points around offset, and the checksum before them.
-func (s *Store) prepareReadBuffer(offset int64) (*recordSegment, seekPoint) {
-	segment := s.findSegment(offset)
-	points, endPosition := segment.findRange(offset, 0)
-	size := storage.ChecksumSize + int(endPosition-points[0].position)
-	s.readBuffer = slices.Grow(s.readBuffer[:0], size)[:size]
-	return segment, points[0]
+// hashRecordKey keeps the entries of one base key adjacent, so that their lookups share one miss of the cache and the TLB.
+func (s *Store) hashRecordKey(key []byte) uint64 {
+	baseKey, kind := SplitKey(key)
+	return s.hashBaseKey(baseKey) ^ kind
 }
 
-// readEnclosingRecord returns the verified record or gap that includes offset, in readBuffer.
+func (s *Store) hashBaseKey(baseKey []byte) uint64 {
+	return siphash.Hash(s.options.HashKey[0], s.options.HashKey[1], baseKey) >> (64 - hashBitCount)
+}
+
+// readEnclosingRecord returns the verified record or gap that includes offset. It is valid until the next read.
 func (s *Store) readEnclosingRecord(offset int64) (found record, startOffset int64, previousChecksum uint32, err error) {
-	segment, point := s.prepareReadBuffer(offset)
-	if err := segment.content.readAt(s.readBuffer, point.position-storage.ChecksumSize); err != nil {
+	cached := s.ranges.findRange(s.findSegment(offset), offset)
+	if err := cached.read(); err != nil {
 		return nil, 0, 0, err
 	}
-	startOffset = point.offset
+	data := cached.data
+	startOffset = cached.start.offset
 	for position := storage.ChecksumSize; ; position, startOffset = position+len(found), startOffset+found.getLength() {
-		end := position + getRecordSize(s.readBuffer[position:])
-		if end > len(s.readBuffer) {
+		end := position + getRecordSize(data[position:])
+		if end > len(data) {
 			break
 		}
-		if found = s.readBuffer[position:end]; startOffset+found.getLength() > offset {
+		if found = data[position:end]; startOffset+found.getLength() > offset {
 			// The skipped records are not verified. If their sizes are damaged, no intact record starts at offset.
 			isVerified := startOffset == offset ||
-				scanRecords(s.readBuffer[storage.ChecksumSize:position], storage.ByteOrder.Uint32(s.readBuffer), func(record) bool { return true }) == position-storage.ChecksumSize
-			if previousChecksum = getLastChecksum(s.readBuffer[:position]); isVerified && found.isIntact(previousChecksum) {
+				scanRecords(data[storage.ChecksumSize:position], storage.ByteOrder.Uint32(data), func(record) bool { return true }) == position-storage.ChecksumSize
+			if previousChecksum = getLastChecksum(data[:position]); isVerified && found.isIntact(previousChecksum) {
 				return found, startOffset, previousChecksum, nil
 			}
 			break
 		}
 	}
+	cached.isFilled = false
 	return nil, 0, 0, s.newLookupError(offset)
 }
 
@@ -115,7 +123,7 @@ func (s *Store) newLookupError(offset int64) error {
 	return storage.NewCorruptionError(segment.content.name, "a record is damaged within size=%d bytes from fileOffset=%d", endPosition-points[0].position, points[0].position)
 }
 
-// readRecord returns the verified record of an index entry, in readBuffer.
+// readRecord returns the verified record of an index entry.
 func (s *Store) readRecord(offset int64) (record, error) {
 	found, startOffset, _, err := s.readEnclosingRecord(offset)
 	if err == nil && (startOffset != offset || found.isGap()) {

@@ -60,8 +60,8 @@ type Store struct {
 	isClosed            bool
 	compactedGeneration uint64
 
-	readBuffer []byte
-	lookups    [2]lookup
+	ranges rangeCache
+	lookup lookup
 }
 
 // Usage is the size of a Store.
