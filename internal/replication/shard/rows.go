@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -38,15 +39,20 @@ func (t rowTable) getEncodedSize() (size int) {
 	return size
 }
 
-// putEncodedRows adds the rows of a batch that has no other operations.
-func (t rowTable) putEncodedRows(data []byte) error {
-	return rangeOperations(data, func(kind operationKind, key, value []byte) error {
-		if kind != operationPutRow {
-			return fmt.Errorf("image has an operation of kind=%d", kind)
+// decodeRowTable returns the rows of batches that have no other operations.
+func decodeRowTable(rankRow rowtable.RankFunc, batches ...[]byte) (decoded rowTable, err error) {
+	decoded.Table = rowtable.Load(rankRow, func(put func(key, value []byte)) {
+		for _, data := range batches {
+			err = errors.Join(err, rangeOperations(data, func(kind operationKind, key, value []byte) error {
+				if kind != operationPutRow {
+					return fmt.Errorf("image has an operation of kind=%d", kind)
+				}
+				put(key, value)
+				return nil
+			}))
 		}
-		t.Put(key, value)
-		return nil
 	})
+	return decoded, err
 }
 
 func (t rowTable) rangeSorted(visit func(key string, value []byte)) {

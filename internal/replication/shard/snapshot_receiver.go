@@ -10,7 +10,6 @@ import (
 	"github.com/escrowd/escrowd/internal/replication/raftnode"
 	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
-	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
 const (
@@ -215,9 +214,9 @@ func (r *replica) receiveImageChunk(received *chunk) {
 	}
 	parts, rankRow := d.imageParts, r.manager.config.RankRow
 	d.imageParts, d.isDecoding = nil, true
-	var decoded *decodedImage
+	decoded := &decodedImage{recordChecksum: parts[0].RecordChecksum}
 	r.manager.config.Executor.Submit(func() (err error) {
-		decoded, err = joinImageParts(parts, rankRow)
+		decoded.state, err = restoreState(parts[0], rankRow, parts[1:]...)
 		return err
 	}, func(err error) {
 		switch {
@@ -250,14 +249,6 @@ func decodeImagePart(data []byte, leaderTerm uint64) (part *image, rowCount int6
 		return nil
 	})
 	return part, rowCount, err
-}
-
-func joinImageParts(parts []*image, rankRow rowtable.RankFunc) (*decodedImage, error) {
-	restored, err := restoreState(parts[0], rankRow)
-	for _, part := range parts[1:] {
-		err = errors.Join(err, restored.rows.putEncodedRows(part.Rows))
-	}
-	return &decodedImage{restored, parts[0].RecordChecksum}, err
 }
 
 // installImage replaces the state and the log, first on disk and then in memory. The log lacks the image's

@@ -58,10 +58,15 @@ func (s *state) captureImage() (image, rowTable, error) {
 	}, rowTable{s.rows.Clone()}, err
 }
 
-// restoreState returns the state that source describes, without its record store. It reads every row, so the
-// event loop must not call it for an image that has any.
-func restoreState(source *image, rankRow rowtable.RankFunc) (state, error) {
-	restored := state{applied: source.Applied, membership: source.Membership, rows: newRowTable(rankRow), recordLength: source.RecordLength}
+// restoreState returns the state that source describes, with the rows of laterParts too, and without its record store. It
+// reads every row, so the event loop must not call it for an image that has any.
+func restoreState(source *image, rankRow rowtable.RankFunc, laterParts ...*image) (restored state, err error) {
+	restored = state{applied: source.Applied, membership: source.Membership, recordLength: source.RecordLength}
 	restored.undigestedLength = source.RecordLength - source.DigestedBytes
-	return restored, restored.rows.putEncodedRows(source.Rows)
+	batches := [][]byte{source.Rows}
+	for _, part := range laterParts {
+		batches = append(batches, part.Rows)
+	}
+	restored.rows, err = decodeRowTable(rankRow, batches...)
+	return restored, err
 }

@@ -19,19 +19,22 @@ type storedRow struct {
 	// content is the key and the value: one allocation, and one object for the garbage collector to mark.
 	content string
 	keySize uint32
-	// isIndexed is false if the row is in no index, so that replacing it need not decode its value.
+	// isIndexed is false only if the row is in no index, so that replacing it need not decode its value.
 	isIndexed bool
 }
 
 func makeRow(content string, keySize int) storedRow {
-	var head [8]byte
-	if keySize > len(HashedPrefix) && content[0] == HashedPrefix[0] {
-		binary.BigEndian.PutUint64(head[:], xxhash.Sum64String(content[:keySize]))
-		head[0] = HashedPrefix[0]
-	} else {
-		copy(head[:], content[:keySize])
+	return storedRow{sortKey: makeSortKey(content[:keySize]), content: content, keySize: uint32(keySize)}
+}
+
+// makeSortKey returns the first bytes of key, or HashedPrefix and a hash.
+func makeSortKey(key string) uint64 {
+	if len(key) > len(HashedPrefix) && key[0] == HashedPrefix[0] {
+		return uint64(HashedPrefix[0])<<56 | xxhash.Sum64String(key)>>8
 	}
-	return storedRow{sortKey: binary.BigEndian.Uint64(head[:]), content: content, keySize: uint32(keySize)}
+	var head [8]byte
+	copy(head[:], key)
+	return binary.BigEndian.Uint64(head[:])
 }
 
 func (row storedRow) getKey() string   { return row.content[:row.keySize] }

@@ -4,6 +4,7 @@ package rowtable
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/tidwall/btree"
 )
@@ -35,6 +36,32 @@ func New(rankRow RankFunc) *Table {
 	table := &Table{rows: btree.NewBTreeGOptions(isRowBefore, treeOptions), rankRow: rankRow}
 	for id := range table.indexes {
 		table.indexes[id] = newIndex()
+	}
+	return table
+}
+
+// Load returns a table of the rows that putRows puts. It takes a fraction of the time of Put, if they are in the order of RangeRows.
+func Load(rankRow RankFunc, putRows func(put func(key, value []byte))) *Table {
+	table := New(rankRow)
+	putRows(func(key, value []byte) {
+		row := makeRow(string(key)+string(value), len(key))
+		row.isIndexed = true
+		table.rows.Load(row)
+	})
+	var entries [MaxIndexCount][]storedEntry
+	table.rows.Scan(func(row storedRow) bool {
+		for id, rank := range table.getRanks(row) {
+			if rank.IsIndexed {
+				entries[id] = append(entries[id], storedEntry{Entry{rank.Value, row.getKey()}, row.sortKey})
+			}
+		}
+		return true
+	})
+	for id, index := range table.indexes {
+		slices.SortFunc(entries[id], compareEntries)
+		for _, entry := range entries[id] {
+			index.entries.Load(entry)
+		}
 	}
 	return table
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -21,12 +22,42 @@ type modeledTable struct {
 	expected map[string]string
 }
 
+func listKeys(table *Table, start string) (keys []string) {
+	for key := range table.RangeRows(start) {
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+// reloadTable first puts the row at firstRow with another value, so that the rows are out of order and one is replaced.
+func reloadTable(table *Table, firstRow int) *Table {
+	return Load(rankByLength, func(put func(key, value []byte)) {
+		if key, found := table.GetKeyAt(firstRow); found {
+			put([]byte(key), []byte("x"))
+		}
+		for key, value := range table.RangeRows("") {
+			put([]byte(key), []byte(value))
+		}
+	})
+}
+
 func (modeled modeledTable) checkContents(t *rapid.T) {
 	if actual := maps.Collect(modeled.table.RangeRows("")); !maps.Equal(actual, modeled.expected) {
 		t.Fatalf("rows=%q, expected %q", actual, modeled.expected)
 	}
+	keys := listKeys(modeled.table, "")
+	isHashed := func(key string) bool { return strings.HasPrefix(key, HashedPrefix) }
+	if !slices.IsSorted(slices.DeleteFunc(slices.Clone(keys), isHashed)) || !slices.IsSortedFunc(keys, func(left, right string) int { return int(left[0]) - int(right[0]) }) {
+		t.Fatalf("keys=%q are not in order", keys)
+	}
+	if first := slices.IndexFunc(keys, isHashed); first >= 0 {
+		middle := (first + len(keys)) / 2
+		if !slices.Equal(listKeys(modeled.table, HashedPrefix), keys[first:]) || !slices.Equal(listKeys(modeled.table, keys[middle]), keys[middle:]) {
+			t.Fatalf("a range from HashedPrefix or from key=%q is no suffix of keys=%q", keys[middle], keys)
+		}
+	}
 	var keysByRank [maxValueLength + 1][]string
-	for _, key := range slices.Sorted(maps.Keys(modeled.expected)) {
+	for _, key := range keys {
 		if rank := len(modeled.expected[key]); rank > 0 {
 			keysByRank[rank] = append(keysByRank[rank], key)
 		}
@@ -43,15 +74,20 @@ func TestTableAndItsClonesMatchMaps(t *testing.T) {
 		tables := []modeledTable{{New(rankByLength), map[string]string{}}}
 		for range rapid.IntRange(1, 30).Draw(t, "stepCount") {
 			modeled := tables[rapid.IntRange(0, len(tables)-1).Draw(t, "table")]
-			operation := rapid.SampledFrom([]string{"put", "delete", "clone"}).Draw(t, "operation")
+			operation := rapid.SampledFrom([]string{"put", "delete", "clone", "load"}).Draw(t, "operation")
 			if operation == "clone" {
 				tables = append(tables, modeledTable{modeled.table.Clone(), maps.Clone(modeled.expected)})
 				continue
 			}
+			if operation == "load" {
+				tables = append(tables, modeledTable{reloadTable(modeled.table, rapid.IntRange(0, 5).Draw(t, "firstRow")), maps.Clone(modeled.expected)})
+				continue
+			}
+			prefix := rapid.SampledFrom([]string{"", HashedPrefix, "long shared prefix"}).Draw(t, "prefix")
 			// A range of keys is long enough to split and merge tree nodes.
 			firstKey, value := rapid.IntRange(0, 300).Draw(t, "firstKey"), rapid.StringN(0, -1, maxValueLength).Draw(t, "value")
 			for offset := range rapid.IntRange(1, 200).Draw(t, "keyCount") {
-				if key := strconv.Itoa(firstKey + offset); operation == "put" {
+				if key := prefix + strconv.Itoa(firstKey+offset); operation == "put" {
 					modeled.table.Put([]byte(key), []byte(value))
 					modeled.expected[key] = value
 				} else {
