@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cli/poolcsv"
 )
@@ -36,27 +34,20 @@ func selectPools(ctx context.Context, remote *remote, names []string, prefix str
 
 // sendPoolCalls applies timeout to each call. It continues after one that is saved with pending sites, or that its pool
 // refuses for good, and stops after any other error.
-func sendPoolCalls[Call any](remote *remote, verb string, calls []Call, timeout time.Duration, sendCall func(context.Context, Call) (pool string, err error)) error {
+func sendPoolCalls[Call any](remote *remote, verb string, calls []Call, timeout time.Duration, sendCall func(context.Context, *client.Client, Call) (pool string, err error)) error {
 	var successCount atomic.Int64
 	errs := make([]error, len(calls))
-	group, groupCtx := errgroup.WithContext(remote.command.Context())
-	group.SetLimit(importConcurrency)
-	for index, call := range calls {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(groupCtx, timeout)
-			defer cancel()
-			switch pool, err := sendCall(ctx, call); {
-			case err == nil:
-				successCount.Add(1)
-			case errors.Is(err, client.ErrRightsUnreachable), errors.Is(err, client.ErrPoolNotFound), errors.Is(err, client.ErrInvalidRequest):
-				errs[index] = err
-			default:
-				return fmt.Errorf("pool=%s: %w", pool, err)
-			}
-			return nil
-		})
-	}
-	err := group.Wait()
+	err := remote.callForEachPool(len(calls), timeout, func(ctx context.Context, connection *client.Client, index int) error {
+		switch pool, err := sendCall(ctx, connection, calls[index]); {
+		case err == nil:
+			successCount.Add(1)
+		case errors.Is(err, client.ErrRightsUnreachable), errors.Is(err, client.ErrPoolNotFound), errors.Is(err, client.ErrInvalidRequest):
+			errs[index] = err
+		default:
+			return fmt.Errorf("pool=%s: %w", pool, err)
+		}
+		return nil
+	})
 	if err = errors.Join(err, poolcsv.JoinErrors(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))); err != nil {
 		return fmt.Errorf("%s %d of %d pools in every site; the command is safe to repeat:\n%w", verb, successCount.Load(), len(calls), err)
 	}

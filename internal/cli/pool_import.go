@@ -14,15 +14,11 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cli/poolcsv"
 )
-
-// importConcurrency is within the client's connections to one node. Each creation waits for the other sites.
-const importConcurrency = 90
 
 // maxListStaleness is the greatest age of a complete list.
 const maxListStaleness = time.Second
@@ -211,27 +207,21 @@ func (importer *poolImport) createPools(remote *remote, rows []poolcsv.Row) (int
 	var createdCount, finishedCount atomic.Int64
 	conflicts, progress := make([]error, len(rows)), rate.Sometimes{Interval: time.Second}
 	progress.Do(func() {}) // Starts the first interval.
-	group, groupCtx := errgroup.WithContext(remote.command.Context())
-	group.SetLimit(importConcurrency)
-	for index, row := range rows {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(groupCtx, importer.flags.timeout)
-			defer cancel()
-			isCreated, err := remote.CreatePool(ctx, client.PoolRequest{Name: row.Name, Limit: row.Limit, OpensAt: row.OpensAt, SiteWeights: row.SiteWeights})
-			switch {
-			case errors.Is(err, client.ErrPoolExists), errors.Is(err, client.ErrPoolDeleted):
-				conflicts[index] = fmt.Errorf("line %d: %w", row.Line, err)
-			case err != nil:
-				return fmt.Errorf("line %d: %w", row.Line, err)
-			case isCreated:
-				createdCount.Add(1)
-			}
-			finishedCount.Add(1)
-			progress.Do(func() { remote.command.PrintErrf("%d of %d pools\n", finishedCount.Load(), len(rows)) })
-			return nil
-		})
-	}
-	err := group.Wait()
+	err := remote.callForEachPool(len(rows), importer.flags.timeout, func(ctx context.Context, connection *client.Client, index int) error {
+		row := rows[index]
+		isCreated, err := connection.CreatePool(ctx, client.PoolRequest{Name: row.Name, Limit: row.Limit, OpensAt: row.OpensAt, SiteWeights: row.SiteWeights})
+		switch {
+		case errors.Is(err, client.ErrPoolExists), errors.Is(err, client.ErrPoolDeleted):
+			conflicts[index] = fmt.Errorf("line %d: %w", row.Line, err)
+		case err != nil:
+			return fmt.Errorf("line %d: %w", row.Line, err)
+		case isCreated:
+			createdCount.Add(1)
+		}
+		finishedCount.Add(1)
+		progress.Do(func() { remote.command.PrintErrf("%d of %d pools\n", finishedCount.Load(), len(rows)) })
+		return nil
+	})
 	return int(createdCount.Load()), errors.Join(err, poolcsv.JoinErrors(slices.DeleteFunc(conflicts, func(err error) bool { return err == nil })))
 }
 

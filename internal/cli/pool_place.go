@@ -63,8 +63,8 @@ func (placer *poolPlacer) placeSelectedPools(ctx context.Context, remote *remote
 }
 
 func placePools(remote *remote, placements []client.Placement, timeout time.Duration) error {
-	return sendPoolCalls(remote, "placed", placements, timeout, func(ctx context.Context, placement client.Placement) (string, error) {
-		_, err := remote.PlacePool(ctx, placement)
+	return sendPoolCalls(remote, "placed", placements, timeout, func(ctx context.Context, connection *client.Client, placement client.Placement) (string, error) {
+		_, err := connection.PlacePool(ctx, placement)
 		return placement.Pool, err
 	})
 }

@@ -70,7 +70,7 @@ func TestPoolWithoutRoomForPlacementsCanBeImportedAgainAndUnplaced(t *testing.T)
 	const placeCommand = "pool place show --site-weights fra=1"
 	runRemoteSteps(t, []remoteStep{{"pool import " + path, 0, "1 0"}})
 	var group errgroup.Group
-	group.SetLimit(importConcurrency)
+	group.SetLimit(workersPerClient)
 	for range protocol.MaxCallsBeforePlacement - 1 {
 		group.Go(func() error { return runRemoteStep(t.Context(), remoteStep{placeCommand, 0, "1 fra=1"}) })
 	}

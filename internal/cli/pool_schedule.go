@@ -62,8 +62,8 @@ func (scheduler *poolScheduler) scheduleSelectedPools(ctx context.Context, remot
 }
 
 func schedulePools(remote *remote, schedules []client.Schedule, timeout time.Duration) error {
-	return sendPoolCalls(remote, "scheduled", schedules, timeout, func(ctx context.Context, schedule client.Schedule) (string, error) {
-		_, err := remote.SchedulePool(ctx, schedule)
+	return sendPoolCalls(remote, "scheduled", schedules, timeout, func(ctx context.Context, connection *client.Client, schedule client.Schedule) (string, error) {
+		_, err := connection.SchedulePool(ctx, schedule)
 		return schedule.Pool, err
 	})
 }

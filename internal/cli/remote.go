@@ -65,6 +65,8 @@ type remote struct {
 	*client.Client
 	command *cobra.Command
 	isJSON  bool
+	// connectClient returns a further client.
+	connectClient func(context.Context) (*client.Client, error)
 }
 
 type remoteAction func(ctx context.Context, remote *remote, arguments []string) error
@@ -108,7 +110,7 @@ func (flags *remoteFlags) runAction(command *cobra.Command, arguments []string, 
 		return err
 	}
 	defer connection.Close()
-	return action(ctx, &remote{connection, command, flags.isJSON}, arguments)
+	return action(ctx, &remote{connection, command, flags.isJSON, flags.connectClient}, arguments)
 }
 
 // readToken returns the token in the file that --token-file names, or else that in the environment.
