@@ -9,7 +9,7 @@ import (
 // cachedRangeCount covers the holds of one millisecond, which expire in the order of their ids.
 const cachedRangeCount = 64
 
-// rangeCache keeps what recent lookups have read. Holds expire in about the order of the log, so most of them need no
+// rangeCache keeps what recent lookups have read from the files. Holds expire in about the order of the log, so most of them need no
 // system call. It is direct-mapped, and empty until its first use.
 type rangeCache []cachedRange
 
@@ -37,8 +37,9 @@ func (cache *rangeCache) findRange(segment *recordSegment, offset int64) *cached
 
 func (r *cachedRange) read() (err error) {
 	if !r.isFilled {
-		err = r.segment.content.readAt(r.data, r.start.position-storage.ChecksumSize)
-		r.isFilled = err == nil
+		content, position := &r.segment.content, r.start.position-storage.ChecksumSize
+		err = content.readAt(r.data, position)
+		r.isFilled = err == nil && position+int64(len(r.data)) <= content.durableSize
 	}
 	return err
 }
