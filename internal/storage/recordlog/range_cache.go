@@ -6,11 +6,11 @@ import (
 	"github.com/escrowd/escrowd/internal/storage"
 )
 
-// cachedRangeCount covers the holds of one millisecond, which expire in the order of their ids.
+// cachedRangeCount covers the holds of one millisecond, which expire in any order.
 const cachedRangeCount = 64
 
-// rangeCache keeps what recent lookups have read from the files. Holds expire in about the order of the log, so most of them need no
-// system call. It is direct-mapped, and empty until its first use.
+// rangeCache keeps what recent calls of IsCached have read, so that the following Get needs no system call. Nor do most
+// expiries, which follow the order of the log. It is direct-mapped, and empty until its first use.
 type rangeCache []cachedRange
 
 // cachedRange is the records between two seek points, and the checksum before them.
@@ -35,13 +35,11 @@ func (cache *rangeCache) findRange(segment *recordSegment, offset int64) *cached
 	return cached
 }
 
-func (r *cachedRange) read() (err error) {
-	if !r.isFilled {
-		content, position := &r.segment.content, r.start.position-storage.ChecksumSize
-		err = content.readAt(r.data, position)
-		r.isFilled = err == nil && position+int64(len(r.data)) <= content.durableSize
+func (r *cachedRange) read() error {
+	if r.isFilled {
+		return nil
 	}
-	return err
+	return r.segment.content.readAt(r.data, r.start.position-storage.ChecksumSize)
 }
 
 // tryRead reports whether read would return without waiting for the disk.

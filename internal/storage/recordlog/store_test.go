@@ -55,6 +55,7 @@ func (s *testStore) checkKey(key string, expected map[string][]byte) error {
 func (s *testStore) requireContent(t testing.TB, expected map[string][]byte) {
 	t.Helper()
 	for key := range expected {
+		s.IsCached(key) // Get then reads the range cache.
 		if err := errors.Join(s.checkKey(key, expected), s.checkKey(key+"-missing", expected)); err != nil {
 			t.Fatal(err)
 		}
