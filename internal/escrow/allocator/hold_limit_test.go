@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tinylib/msgp/msgp"
@@ -27,10 +28,15 @@ func TestSweepRemovesCartsAndOlderRowsOfDeletedPools(t *testing.T) {
 	shard.expectCode(protocol.CodeOK, makeCart("live", hourMillis, "a", "kept"))
 	for _, pool := range []string{"a", "kept"} {
 		shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationGrant, ID: pool, Pool: pool, Quantity: 1, TTLMillis: hourMillis})
-		value, _ := shard.rows.Get("h" + pool)
-		expiryMillis, _, _ := msgp.ReadInt64Bytes([]byte(value))
-		shard.PutRow("h"+pool, msgp.AppendInt64(nil, expiryMillis)) // Format 5 names no pool.
+		for key, value := range shard.rows.Clone().RangeRows("h") {
+			if strings.HasPrefix(key, "h\x00") && key[8:] == pool { // Format 5 has no deadline in the key, and names no pool.
+				expiryMillis, _, _ := msgp.ReadInt64Bytes([]byte(value))
+				shard.DeleteRow(key)
+				shard.PutRow("h"+pool, msgp.AppendInt64(nil, expiryMillis))
+			}
+		}
 	}
+	shard.startLeader()
 	shard.deletePool("a")
 	shard.deletePool("b")
 	if shard.runIterations(20); shard.allocator.ledger.CountHolds() != 2 {

@@ -68,7 +68,7 @@ func readDeletionRow(rows *rowtable.Table) (row DeletionRow) {
 // holdSweep is a pass over the committed hold rows. It waits for generation to commit, and with it all earlier holds.
 type holdSweep struct {
 	generation uint64
-	nextID     string
+	nextSuffix string
 }
 
 // HasStaleHolds reports whether SweepHolds has work left.
@@ -80,13 +80,13 @@ func (ledger *Ledger) SweepHolds(rowCount int) error {
 	if readDeletionRow(ledger.rows).Generation < ledger.sweep.generation {
 		return nil
 	}
-	for key, value := range ledger.rows.RangeRows(holdRowPrefix + ledger.sweep.nextID) {
-		id, isHold := strings.CutPrefix(key, holdRowPrefix)
+	for key, value := range ledger.rows.RangeRows(holdRowPrefix + ledger.sweep.nextSuffix) {
+		suffix, isHold := strings.CutPrefix(key, holdRowPrefix)
 		if !isHold {
 			break
 		}
 		if rowCount--; rowCount < 0 {
-			ledger.sweep.nextID = id
+			ledger.sweep.nextSuffix = suffix
 			return nil
 		}
 		expiryMillis, pool, _ := msgp.ReadInt64Bytes([]byte(value))
@@ -94,10 +94,12 @@ func (ledger *Ledger) SweepHolds(rowCount int) error {
 			continue
 		}
 		// The open batch may have given the id to a hold of another pool.
+		id := getHoldID(suffix)
 		if record, _, err := ledger.GetRecord(id); err != nil {
 			return err
 		} else if record.State != protocol.StateHeld {
-			ledger.RemoveHold(id, &Record{ExpiresAtMillis: expiryMillis})
+			ledger.removeHoldRow(rowtable.Entry{Rank: expiryMillis, Key: key})
+			ledger.removePoppedHold(id)
 		}
 	}
 	ledger.deletions.HasStaleHolds = false

@@ -27,7 +27,9 @@ func (ledger *Ledger) AddHold(id string, record *Record) {
 	entry := makeHoldEntry(id, record)
 	ledger.holds.Insert(entry)
 	ledger.SaveClock()
-	delete(ledger.poppedHolds, entry.Key)
+	if ledger.poppedHolds[id] == entry.Key {
+		delete(ledger.poppedHolds, id)
+	}
 	firstPool := record.Pool
 	if record.IsCart() {
 		firstPool = record.Items[0].Pool
@@ -36,15 +38,49 @@ func (ledger *Ledger) AddHold(id string, record *Record) {
 	ledger.store.PutRow(entry.Key, ledger.buffer)
 }
 
+// A hold's key has its deadline before its id, so that replicas add and remove rows at the ends of their tree, which are
+// cached. The digits have 7 bits, which keeps a cursor valid UTF-8. No id starts with deadlineMarker.
+const (
+	deadlineMarker     = 0
+	deadlineDigitCount = 6
+)
+
 func makeHoldEntry(id string, record *Record) rowtable.Entry {
-	return rowtable.Entry{Rank: cmp.Or(record.DeadlineMillis, record.ExpiresAtMillis), Key: holdRowPrefix + id}
+	if record.DeadlineMillis == 0 {
+		return rowtable.Entry{Rank: record.ExpiresAtMillis, Key: holdRowPrefix + id}
+	}
+	digits := [1 + deadlineDigitCount]byte{deadlineMarker}
+	for index := range deadlineDigitCount {
+		digits[deadlineDigitCount-index] = byte(record.DeadlineMillis>>(7*index)) & 0x7f
+	}
+	return rowtable.Entry{Rank: record.DeadlineMillis, Key: holdRowPrefix + string(digits[:]) + id}
 }
 
-// RemoveHold takes an id out of the expiry index.
+// getHoldID takes a hold's key without holdRowPrefix.
+func getHoldID(suffix string) string {
+	if len(suffix) > deadlineDigitCount && suffix[0] == deadlineMarker {
+		return suffix[1+deadlineDigitCount:]
+	}
+	return suffix
+}
+
+// RemoveHold takes an id out of the expiry index. That includes a popped row whose record a deletion has dropped.
 func (ledger *Ledger) RemoveHold(id string, record *Record) {
-	entry := makeHoldEntry(id, record)
+	if entry := makeHoldEntry(id, record); entry.Key != ledger.poppedHolds[id] {
+		ledger.removeHoldRow(entry)
+	}
+	ledger.removePoppedHold(id)
+}
+
+func (ledger *Ledger) removePoppedHold(id string) {
+	if key, isPopped := ledger.poppedHolds[id]; isPopped {
+		delete(ledger.poppedHolds, id)
+		ledger.store.DeleteRow(key)
+	}
+}
+
+func (ledger *Ledger) removeHoldRow(entry rowtable.Entry) {
 	ledger.holds.Delete(entry)
-	delete(ledger.poppedHolds, entry.Key)
 	ledger.store.DeleteRow(entry.Key)
 }
 
@@ -66,13 +102,15 @@ func (ledger *Ledger) PopDueHold(shardTime time.Duration) (id string, isDue bool
 		return "", false
 	}
 	entry, _ := ledger.holds.PopFirst()
-	ledger.poppedHolds[entry.Key] = struct{}{}
-	return entry.Key[len(holdRowPrefix):], true
+	id = getHoldID(entry.Key[len(holdRowPrefix):])
+	ledger.removePoppedHold(id) // One row suffices for an id that a deletion has left two.
+	ledger.poppedHolds[id] = entry.Key
+	return id, true
 }
 
 // Extend makes a hold last at least until expiresAtMillis and deadlineMillis, and saves the record.
 func (ledger *Ledger) Extend(id, extensionID string, record *Record, expiresAtMillis, deadlineMillis int64) {
-	ledger.holds.Delete(makeHoldEntry(id, record))
+	ledger.RemoveHold(id, record)
 	record.ExtendedUntilMillis = max(record.ExtendedUntilMillis, expiresAtMillis)
 	record.DeadlineMillis = max(record.GetDeadlineMillis(), deadlineMillis)
 	ledger.AddHold(id, record)

@@ -234,13 +234,13 @@ func (ledger *Ledger) finishCartReleases(placement Placement) (err error) {
 	return nil
 }
 
-// ListHolds returns up to limit committed hold ids from startID on, and the one that follows them or "".
-func (ledger *Ledger) ListHolds(startID string, limit int) (ids []string, nextID string) {
-	for id := range ledger.rangePrefix(holdRowPrefix, startID) {
+// ListHolds returns up to limit committed hold ids from cursor on, and the cursor that follows them or "".
+func (ledger *Ledger) ListHolds(cursor string, limit int) (ids []string, nextCursor string) {
+	for suffix := range ledger.rangePrefix(holdRowPrefix, cursor) {
 		if len(ids) == limit {
-			return ids, id
+			return ids, suffix
 		}
-		ids = append(ids, id)
+		ids = append(ids, getHoldID(suffix))
 	}
 	return ids, ""
 }

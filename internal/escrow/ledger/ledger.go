@@ -34,8 +34,8 @@ type Ledger struct {
 	pools map[string]*Pool
 	// holds is a copy of expiryIndex that runs ahead of the committed rows, and lacks the holds that were popped.
 	holds rowtable.Index
-	// poppedHolds is the set of the row keys that were popped and not yet removed.
-	poppedHolds map[string]struct{}
+	// poppedHolds has, by id, the row keys that were popped and not yet removed.
+	poppedHolds map[string]string
 	// unfinishedRows is what remains of a copy of unfinishedIndex.
 	unfinishedRows rowtable.Index
 	results        resultTable
@@ -62,7 +62,7 @@ func Load(store Store) (*Ledger, error) {
 	rows := store.GetRows()
 	ledger := &Ledger{
 		store: store, incarnations: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{},
-		poppedHolds: map[string]struct{}{}, cartReleases: map[string]*CartReleaseRow{},
+		poppedHolds: map[string]string{}, cartReleases: map[string]*CartReleaseRow{},
 		holds: rows.GetIndex(expiryIndex).Clone(), unfinishedRows: rows.GetIndex(unfinishedIndex).Clone(),
 	}
 	var firstErr error

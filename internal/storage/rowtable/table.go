@@ -34,14 +34,14 @@ type Table struct {
 
 // New returns an empty table.
 func New(rankRow RankFunc) *Table {
-	table := &Table{rows: btree.NewBTreeGOptions(isRowBefore, treeOptions), rankRow: rankRow}
+	table := &Table{rows: btree.NewBTreeGOptions(isRowBefore, btree.Options{NoLocks: true}), rankRow: rankRow}
 	for id := range table.indexes {
 		table.indexes[id] = newIndex()
 	}
 	return table
 }
 
-// Load returns a table of the rows that putRows puts. It takes a fraction of the time of Put, if they are in the order of RangeRows.
+// Load returns a table of the rows that putRows puts. It takes a fraction of the time of Put, if they are in key order.
 func Load(rankRow RankFunc, putRows func(put func(key, value []byte))) *Table {
 	table := New(rankRow)
 	putRows(func(key, value []byte) {
@@ -49,11 +49,11 @@ func Load(rankRow RankFunc, putRows func(put func(key, value []byte))) *Table {
 		row.isIndexed = true
 		table.rows.Load(row)
 	})
-	var entries [MaxIndexCount][]storedEntry
+	var entries [MaxIndexCount][]Entry
 	table.rows.Scan(func(row storedRow) bool {
 		for id, rank := range table.getRanks(row) {
 			if rank.IsIndexed {
-				entries[id] = append(entries[id], storedEntry{Entry{rank.Value, row.getKey()}, row.sortKey})
+				entries[id] = append(entries[id], Entry{rank.Value, row.getKey()})
 			}
 		}
 		return true
@@ -97,15 +97,6 @@ func (table *Table) GetKeyAt(rowOffset int) (key string, found bool) {
 	return row.getKey(), found
 }
 
-// Put copies a row into the table.
-func (table *Table) Put(key, value []byte) {
-	if len(key) > 0 && key[0] == HashedPrefix[0] { // These rarely repeat.
-		table.putRow(makeRow(string(key)+string(value), len(key)))
-	} else {
-		table.cachePut(key, value)
-	}
-}
-
 func (table *Table) putRow(row storedRow) {
 	ranks := table.rankRow(row.getKey(), row.getValue())
 	row.isIndexed = ranks != Ranks{}
@@ -142,7 +133,7 @@ func (table *Table) updateIndexes(key string, previous, current Ranks) {
 	}
 }
 
-// RangeRows yields the rows from start on, in key order except among those with HashedPrefix. The table must not change meanwhile.
+// RangeRows yields the rows whose keys are at least start, in key order. The table must not change meanwhile.
 func (table *Table) RangeRows(start string) iter.Seq2[string, string] {
 	return func(yield func(key, value string) bool) {
 		table.applyPuts()

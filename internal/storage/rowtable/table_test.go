@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -56,15 +55,8 @@ func (modeled modeledTable) checkContents(t *rapid.T) {
 		t.Fatalf("rows=%q, expected %q", actual, modeled.expected)
 	}
 	keys := listKeys(modeled.table, "")
-	isHashed := func(key string) bool { return strings.HasPrefix(key, HashedPrefix) }
-	if !slices.IsSorted(slices.DeleteFunc(slices.Clone(keys), isHashed)) || !slices.IsSortedFunc(keys, func(left, right string) int { return int(left[0]) - int(right[0]) }) {
-		t.Fatalf("keys=%q are not in order", keys)
-	}
-	if first := slices.IndexFunc(keys, isHashed); first >= 0 {
-		middle := (first + len(keys)) / 2
-		if !slices.Equal(listKeys(modeled.table, HashedPrefix), keys[first:]) || !slices.Equal(listKeys(modeled.table, keys[middle]), keys[middle:]) {
-			t.Fatalf("a range from HashedPrefix or from key=%q is no suffix of keys=%q", keys[middle], keys)
-		}
+	if !slices.IsSorted(keys) || len(keys) > 0 && !slices.Equal(listKeys(modeled.table, keys[len(keys)/2]), keys[len(keys)/2:]) {
+		t.Fatalf("keys=%q are not in order, or a range from their middle is no suffix", keys)
 	}
 	var keysByRank [maxValueLength + 1][]string
 	for _, key := range keys {
@@ -93,7 +85,7 @@ func TestTableAndItsClonesMatchMaps(t *testing.T) {
 				tables = append(tables, modeledTable{reloadTable(modeled.table, rapid.IntRange(0, 5).Draw(t, "firstRow")), maps.Clone(modeled.expected)})
 				continue
 			}
-			prefix := rapid.SampledFrom([]string{"", HashedPrefix, "long shared prefix"}).Draw(t, "prefix")
+			prefix := rapid.SampledFrom([]string{"", "\x00\x00", "long shared prefix"}).Draw(t, "prefix")
 			// A range of keys is long enough to split and merge tree nodes.
 			firstKey, value := rapid.IntRange(0, 300).Draw(t, "firstKey"), rapid.StringN(0, -1, maxValueLength).Draw(t, "value")
 			for offset := range rapid.IntRange(1, 200).Draw(t, "keyCount") {

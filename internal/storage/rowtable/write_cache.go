@@ -18,7 +18,8 @@ type cachedPut struct {
 	isPending, isListed bool
 }
 
-func (table *Table) cachePut(key, value []byte) {
+// Put copies a row into the table.
+func (table *Table) Put(key, value []byte) {
 	cache := &table.writes
 	if cache.slots == nil {
 		cache.slots = new([writeSlotCount]*cachedPut)
