@@ -35,7 +35,7 @@ const (
 	linkRowPrefix          = "l" // + big-endian peer + pool name: LinkRow
 	handoffRowPrefix       = "o" // + grant id, or the GetHandoffKey of a detached one's target: HandoffRow
 	cartReleaseRowPrefix   = "r" // + grant id: CartReleaseRow
-	holdRowPrefix          = "h" // + deadline (see makeHoldEntry) + id: Record.DeadlineMillis and the name of its first pool. Before format 6, + id: only Record.ExpiresAtMillis
+	holdRowPrefix          = "h" // + digits (see makeHoldEntry) + id: Record.DeadlineMillis and the name of its first pool. Before format 6, + id: only Record.ExpiresAtMillis
 	clockRowPrefix         = "t" // ClockRow
 	deletionRowPrefix      = "d" // DeletionRow
 	saleRowPrefix          = "s" // + pool name: whether the shard is announcing it, then a protocol.Sale

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
@@ -38,28 +39,31 @@ func (ledger *Ledger) AddHold(id string, record *Record) {
 	ledger.store.PutRow(entry.Key, ledger.buffer)
 }
 
-// A hold's key has its deadline before its id, so that replicas add and remove rows at the ends of their tree, which are
-// cached. The digits have 7 bits, which keeps a cursor valid UTF-8. No id starts with deadlineMarker.
+// A hold's key has digits before its id: the low bits of its deadline, so that replicas add and remove rows in few places of
+// their tree, which are cached; then a hash, so that the key's first 8 bytes decide its comparisons. A digit has 7 bits,
+// which keeps a cursor valid UTF-8. No id starts with digitsMarker.
 const (
-	deadlineMarker     = 0
-	deadlineDigitCount = 6
+	digitsMarker = 0
+	digitCount   = 6
+	hashBitCount = 14
 )
 
 func makeHoldEntry(id string, record *Record) rowtable.Entry {
 	if record.DeadlineMillis == 0 {
 		return rowtable.Entry{Rank: record.ExpiresAtMillis, Key: holdRowPrefix + id}
 	}
-	digits := [1 + deadlineDigitCount]byte{deadlineMarker}
-	for index := range deadlineDigitCount {
-		digits[deadlineDigitCount-index] = byte(record.DeadlineMillis>>(7*index)) & 0x7f
+	number := uint64(record.DeadlineMillis)<<hashBitCount | xxhash.Sum64String(id)>>(64-hashBitCount)
+	digits := [1 + digitCount]byte{digitsMarker}
+	for index := range digitCount {
+		digits[digitCount-index] = byte(number>>(7*index)) & 0x7f
 	}
 	return rowtable.Entry{Rank: record.DeadlineMillis, Key: holdRowPrefix + string(digits[:]) + id}
 }
 
 // getHoldID takes a hold's key without holdRowPrefix.
 func getHoldID(suffix string) string {
-	if len(suffix) > deadlineDigitCount && suffix[0] == deadlineMarker {
-		return suffix[1+deadlineDigitCount:]
+	if len(suffix) > digitCount && suffix[0] == digitsMarker {
+		return suffix[1+digitCount:]
 	}
 	return suffix
 }

@@ -75,9 +75,9 @@ func TestEveryHoldHasARowThatIsDueByItsDeadline(t *testing.T) {
 
 func TestHoldKeysAscendWithTheirDeadlines(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		deadline := rapid.Int64Range(1, 1<<40).Draw(t, "deadline")
+		deadline := rapid.Int64Range(1, 1<<26).Draw(t, "deadline")
 		earlier := makeHoldEntry("z", &Record{DeadlineMillis: deadline})
-		later := makeHoldEntry("a", &Record{DeadlineMillis: deadline + rapid.Int64Range(1, 1<<40).Draw(t, "delay")})
+		later := makeHoldEntry("a", &Record{DeadlineMillis: deadline + rapid.Int64Range(1, 1<<26).Draw(t, "delay")})
 		if earlier.Key >= later.Key {
 			t.Fatalf("key=%q does not precede key=%q", earlier.Key, later.Key)
 		}

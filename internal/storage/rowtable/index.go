@@ -14,41 +14,58 @@ type Entry struct {
 	Key  string
 }
 
-// Index is a reference to a set of entries, ordered by rank and then by key.
-type Index struct{ entries *btree.BTreeG[Entry] }
-
-func compareEntries(left, right Entry) int {
-	if left.Rank != right.Rank {
-		return cmp.Compare(left.Rank, right.Rank)
-	}
-	return strings.Compare(left.Key, right.Key)
+type storedEntry struct {
+	Entry
+	sortKey uint64
 }
 
+func makeEntry(entry Entry) storedEntry { return storedEntry{entry, makeSortKey(entry.Key)} }
+
+func compareEntries(left, right storedEntry) int {
+	switch {
+	case left.Rank != right.Rank:
+		return cmp.Compare(left.Rank, right.Rank)
+	case left.sortKey != right.sortKey:
+		return cmp.Compare(left.sortKey, right.sortKey)
+	default:
+		return strings.Compare(left.Key, right.Key)
+	}
+}
+
+// Index is a reference to a set of entries, ordered by rank and then by key.
+type Index struct{ entries *btree.BTreeG[storedEntry] }
+
 func newIndex() Index {
-	return Index{btree.NewBTreeGOptions(func(left, right Entry) bool { return compareEntries(left, right) < 0 }, btree.Options{NoLocks: true})}
+	return Index{btree.NewBTreeGOptions(func(left, right storedEntry) bool { return compareEntries(left, right) < 0 }, btree.Options{NoLocks: true})}
 }
 
 // Clone returns a copy-on-write copy, which no Table updates.
 func (index Index) Clone() Index { return Index{index.entries.Copy()} }
 
 // Insert adds entry, unless it is present.
-func (index Index) Insert(entry Entry) { index.entries.Set(entry) }
+func (index Index) Insert(entry Entry) { index.entries.Set(makeEntry(entry)) }
 
 // Delete removes entry, if it is present.
-func (index Index) Delete(entry Entry) { index.entries.Delete(entry) }
+func (index Index) Delete(entry Entry) { index.entries.Delete(makeEntry(entry)) }
 
 // CountEntries returns the size of the index.
 func (index Index) CountEntries() int { return index.entries.Len() }
 
 // GetFirst returns the lowest entry.
-func (index Index) GetFirst() (entry Entry, found bool) { return index.entries.Min() }
+func (index Index) GetFirst() (entry Entry, found bool) {
+	stored, found := index.entries.Min()
+	return stored.Entry, found
+}
 
 // PopFirst removes and returns the lowest entry.
-func (index Index) PopFirst() (entry Entry, found bool) { return index.entries.PopMin() }
+func (index Index) PopFirst() (entry Entry, found bool) {
+	stored, found := index.entries.PopMin()
+	return stored.Entry, found
+}
 
 // RangeKeys yields the keys that have the given rank, in order. The index must not change meanwhile.
 func (index Index) RangeKeys(rank int64) iter.Seq[string] {
 	return func(yield func(key string) bool) {
-		index.entries.Ascend(Entry{Rank: rank}, func(entry Entry) bool { return entry.Rank == rank && yield(entry.Key) })
+		index.entries.Ascend(makeEntry(Entry{Rank: rank}), func(entry storedEntry) bool { return entry.Rank == rank && yield(entry.Key) })
 	}
 }

@@ -13,9 +13,13 @@ type storedRow struct {
 }
 
 func makeRow(content string, keySize int) storedRow {
+	return storedRow{sortKey: makeSortKey(content[:keySize]), content: content, keySize: uint32(keySize)}
+}
+
+func makeSortKey(key string) uint64 {
 	var head [8]byte
-	copy(head[:], content[:keySize])
-	return storedRow{sortKey: binary.BigEndian.Uint64(head[:]), content: content, keySize: uint32(keySize)}
+	copy(head[:], key)
+	return binary.BigEndian.Uint64(head[:])
 }
 
 func (row storedRow) getKey() string   { return row.content[:row.keySize] }

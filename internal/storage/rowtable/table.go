@@ -49,11 +49,11 @@ func Load(rankRow RankFunc, putRows func(put func(key, value []byte))) *Table {
 		row.isIndexed = true
 		table.rows.Load(row)
 	})
-	var entries [MaxIndexCount][]Entry
+	var entries [MaxIndexCount][]storedEntry
 	table.rows.Scan(func(row storedRow) bool {
 		for id, rank := range table.getRanks(row) {
 			if rank.IsIndexed {
-				entries[id] = append(entries[id], Entry{rank.Value, row.getKey()})
+				entries[id] = append(entries[id], storedEntry{Entry{rank.Value, row.getKey()}, row.sortKey})
 			}
 		}
 		return true
