@@ -74,5 +74,5 @@ Shares of the nodes' CPU with the concurrent copy, from one `perf record` each:
    its monitor are 40% of a lightly loaded node, and moving only the peer links would leave a hand-off for each response. Submissions must stay off that
    goroutine and out of raw system calls, because [a frozen file system](frozen-file-systems.md) blocks them.
 2. Send a follower's acknowledgements before it applies entries. `Engine.Advance` sends all packets last.
-3. For batches, pass each 4,096 queued index entries to a goroutine that every lookup waits for, which keeps results deterministic. Hash a key's leading
-   control character into the low bits only, so that an id and its refusal marker share one cache miss. Neither gain has been measured.
+
+[applying-entries.md](applying-entries.md) has the work on batches.

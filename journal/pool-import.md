@@ -24,3 +24,15 @@ The choices for `60.000` and for deleted names were wrong, and `bug-import-guess
 The first parser tried both decimal separators, and allowed any number of zeros as a fraction. It read `60.000` as 60 in some runs and as
 60,000 in others, by map order. A unit test and 193 generated variants of three files both showed it. A fraction now has at most two
 digits, so the two grammars cannot disagree.
+
+## Speed
+
+A creation waits for the other sites, so 90 concurrent calls made 300 pools a second, and 130,000 took seven minutes. The target of 30 s needs over 1,300 calls in progress.
+
+| Option | Judgment |
+| --- | --- |
+| A bulk call | One connection, but a second way to create pools in the API, the proxy and the tokens' scopes |
+| Always 2,048 calls | Admission does not count calls without an id, so their queue would delay the buyers of a small cluster |
+| **Double the clients while the mean latency stays under 1.3 times its lowest** | Chosen. It also serves placements and schedules |
+
+An added client ends at its first failure, as when a node refuses its connections, and the first client repeats its calls.
