@@ -36,7 +36,7 @@ func TestIndexFindsEveryEntryWithin16BytesEach(t *testing.T) {
 		}
 	}
 	for position, hash := range hashes {
-		if offsets := index.appendOffsets(nil, hash); !slices.Equal(offsets, []int64{int64(position)}) {
+		if offsets := index.listOffsets(hash); !slices.Equal(offsets, []int64{int64(position)}) {
 			t.Fatalf("hash=%x: offsets=%v, expected [%d]", hash, offsets, position)
 		}
 	}
@@ -57,7 +57,7 @@ func TestIndexKeepsTheLatestOffsetOfCollidingKeys(t *testing.T) {
 			index.insertEntry(hashKey(key), latestOffsets[key], true)
 		}
 		for key, expected := range latestOffsets {
-			offsets := index.appendOffsets(nil, hashKey(key))
+			offsets := index.listOffsets(hashKey(key))
 			match := slices.IndexFunc(offsets, func(offset int64) bool { return getKey(offset) == key })
 			if match < 0 || offsets[match] != expected || len(offsets) >= maxRunLength+keysPerHash {
 				check.Fatalf("key=%d: offsets=%v, expected a short run whose first match is %d", key, offsets, expected)
@@ -84,14 +84,14 @@ func TestBackgroundInsertsEqualImmediateOnes(t *testing.T) {
 			deferred.shrinkTable()
 		}
 		for _, key := range keys {
-			if actual, expected := deferred.appendOffsets(nil, hashKey(key)), immediate.appendOffsets(nil, hashKey(key)); !slices.Equal(actual, expected) {
+			if actual, expected := deferred.listOffsets(hashKey(key)), immediate.listOffsets(hashKey(key)); !slices.Equal(actual, expected) {
 				t.Fatalf("round=%d key=%d: offsets=%v, expected %v", round, key, actual, expected)
 			}
 		}
 	}
 }
 
-func (x *recordIndex) appendOffsets(offsets []int64, hash uint64) []int64 {
+func (x *recordIndex) listOffsets(hash uint64) (offsets []int64) {
 	for _, entry := range x.appendEntries(nil, hash&^maxKeyKind, hash|maxKeyKind) {
 		if entry.hash == hash {
 			offsets = append(offsets, entry.offset)
