@@ -33,13 +33,9 @@ func (run *Run) CreatePools(ctx context.Context) error {
 
 // listPoolRequests returns the pools that have an opening time, or the others if start is zero.
 func (run *Run) listPoolRequests(start time.Time) (requests []client.PoolRequest) {
-	var index uint32
-	for _, group := range run.Workload.Pools {
-		for range group.Count {
-			if (group.OpensAt == 0) == start.IsZero() {
-				requests = append(requests, client.PoolRequest{Name: run.Cluster.FormatPoolName(index), Limit: group.Limit, OpensAt: start.Add(group.OpensAt.GetDuration())})
-			}
-			index++
+	for index, group := range run.Workload.RangeGroups {
+		if (group.OpensAt == 0) == start.IsZero() {
+			requests = append(requests, client.PoolRequest{Name: run.Cluster.FormatPoolName(index), Limit: group.Limit, OpensAt: start.Add(group.OpensAt.GetDuration())})
 		}
 	}
 	return requests

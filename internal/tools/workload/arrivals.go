@@ -2,7 +2,6 @@ package workload
 
 import (
 	"iter"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -100,36 +99,24 @@ func (cumulative distribution) draw(random *rand.Rand) int {
 
 // streamGenerator draws the attempts of one stream.
 type streamGenerator struct {
-	*Stream
-	index                         uint16
-	random                        *rand.Rand
-	nextArrival                   Seconds
-	sites, pools, quantityIndexes distribution
-	quantities                    []int64
-	extraPools                    []distribution
+	poolSelector
+	index                  uint16
+	random                 *rand.Rand
+	nextArrival            Seconds
+	sites, quantityIndexes distribution
+	quantities             []int64
 }
 
 func (workload *Workload) newStreamGenerator(index int) *streamGenerator {
 	stream := &workload.Streams[index]
 	quantities, quantityWeights := stream.listQuantities()
 	generator := &streamGenerator{
-		Stream: stream, index: uint16(index), nextArrival: stream.Start, quantities: quantities,
+		poolSelector: workload.newPoolSelector(stream), index: uint16(index), nextArrival: stream.Start, quantities: quantities,
 		random: rand.New(rand.NewPCG(uint64(workload.Seed), uint64(index))),
-		sites:  newDistribution(stream.SiteWeights), pools: stream.Pools.newRankDistribution(), quantityIndexes: newDistribution(quantityWeights),
-	}
-	for _, pools := range stream.ExtraItems {
-		generator.extraPools = append(generator.extraPools, pools.newRankDistribution())
+		sites:  newDistribution(stream.SiteWeights), quantityIndexes: newDistribution(quantityWeights),
 	}
 	generator.drawNextArrival()
 	return generator
-}
-
-func (pools PoolRange) newRankDistribution() distribution {
-	weights := make([]float64, *pools.Count)
-	for rank := range weights {
-		weights[rank] = math.Pow(float64(rank+1), -pools.Zipf)
-	}
-	return newDistribution(weights)
 }
 
 func (generator *streamGenerator) drawNextArrival() {
@@ -143,7 +130,7 @@ func (generator *streamGenerator) drawAttempt(trafficEnd time.Duration) Attempt 
 		Arrival:   generator.nextArrival.GetDuration(),
 		Stream:    generator.index,
 		Site:      uint8(generator.sites.draw(random)),
-		Pool:      uint32(generator.Pools.First + generator.pools.draw(random)),
+		Pool:      generator.drawPool(random, generator.nextArrival),
 		Quantity:  generator.quantities[generator.quantityIndexes.draw(random)],
 		HasBareID: random.Float64() < generator.ForeignIDFraction,
 	}
@@ -165,9 +152,7 @@ func (generator *streamGenerator) drawAttempt(trafficEnd time.Duration) Attempt 
 	} else if attempt.TTL > 0 && random.Float64() < generator.ConfirmFraction {
 		planFollowUp(FollowUpConfirm, generator.ConfirmDelay)
 	}
-	for index, ranks := range generator.extraPools {
-		attempt.addPool(generator.ExtraItems[index], ranks.draw(random))
-	}
+	generator.drawExtraPools(random, &attempt)
 	attempt.HasExtension = attempt.TTL > 0 && generator.ExtendFraction > 0 && random.Float64() < generator.ExtendFraction
 	attempt.HasExtension = attempt.HasExtension && attempt.Arrival+attempt.GetExtensionDelay() < trafficEnd
 	generator.drawNextArrival()

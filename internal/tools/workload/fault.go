@@ -51,6 +51,8 @@ type RandomFaults struct {
 	MeanGap  Seconds  `json:"mean_gap_s"`
 	Duration Range    `json:"for_s"`
 	Actions  []Action `json:"actions"`
+	// IsPeriodic makes every gap MeanGap, and takes the actions and the sites in turn.
+	IsPeriodic bool `json:"periodic,omitzero"`
 }
 
 // recoveryTime is how long a site is spared further node faults after one ends. A second node fault
@@ -157,13 +159,19 @@ func (workload *Workload) ListFaults() []Fault {
 func (workload *Workload) appendRandomFaults(faults []Fault) []Fault {
 	settings, siteCount := workload.RandomFaults, workload.Cluster.SiteCount
 	random := rand.New(rand.NewPCG(uint64(workload.Seed), maxStreamCount))
-	for start := Seconds(0); ; {
-		if start += settings.MeanGap * Seconds(random.ExpFloat64()); start >= workload.Duration {
+	for index, start := 0, Seconds(0); ; index++ {
+		start += settings.MeanGap * Seconds(random.ExpFloat64())
+		fault := Fault{Start: start, Action: settings.Actions[random.IntN(len(settings.Actions))], Duration: settings.Duration.draw(random)}
+		sites := random.Perm(siteCount)
+		if settings.IsPeriodic {
+			fault.Start, fault.Action = settings.MeanGap*(Seconds(index)+0.5), settings.Actions[index%len(settings.Actions)]
+			position := slices.Index(sites, index%siteCount)
+			sites[0], sites[position] = sites[position], sites[0]
+		}
+		if fault.Start >= workload.Duration {
 			return faults
 		}
-		fault := Fault{Start: start, Action: settings.Actions[random.IntN(len(settings.Actions))]}
-		fault.Duration = min(settings.Duration.draw(random), workload.Duration-start)
-		sites := random.Perm(siteCount)
+		fault.Duration = min(fault.Duration, workload.Duration-fault.Start)
 		switch fault.Action {
 		case ActionCut:
 			fault.Sites, fault.OneWay = sites[:2], random.IntN(2) == 0

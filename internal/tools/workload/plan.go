@@ -70,10 +70,8 @@ func (workload *Workload) MakeFilteredPlan(isIncluded func(Attempt) bool) *Plan 
 	}
 	var returns deadline.Queue[pendingReturn]
 	plan, free := &Plan{}, workload.ListLimits()
-	for _, group := range workload.Pools {
-		for range group.Count {
-			plan.Pools = append(plan.Pools, IdealPool{Limit: group.Limit, OpensAt: group.OpensAt.GetDuration(), SoldOutAt: deadline.Never})
-		}
+	for _, group := range workload.RangeGroups {
+		plan.Pools = append(plan.Pools, IdealPool{Limit: group.Limit, OpensAt: group.OpensAt.GetDuration(), SoldOutAt: deadline.Never})
 	}
 	for attempt := range workload.generateAttempts() {
 		for returned, isDue := returns.PopDue(attempt.Arrival); isDue; returned, isDue = returns.PopDue(attempt.Arrival) {

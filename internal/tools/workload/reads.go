@@ -14,10 +14,10 @@ func (workload *Workload) GenerateReads(streamIndex int, part Part) iter.Seq[Att
 			return
 		}
 		random := rand.New(rand.NewPCG(uint64(workload.Seed), uint64(maxStreamCount+streamIndex)))
-		sites, pools := newDistribution(stream.SiteWeights), stream.Pools.newRankDistribution()
+		sites, pools := newDistribution(stream.SiteWeights), workload.newPoolSelector(stream)
 		for sequence, arrival := uint64(0), stream.Start; ; sequence++ {
 			arrival += Seconds(random.ExpFloat64() / (stream.Rate * stream.ReadsPerAttempt))
-			read := Attempt{Sequence: sequence, Arrival: arrival.GetDuration(), Site: uint8(sites.draw(random)), Pool: uint32(stream.Pools.First + pools.draw(random))}
+			read := Attempt{Sequence: sequence, Arrival: arrival.GetDuration(), Site: uint8(sites.draw(random)), Pool: pools.drawPool(random, arrival)}
 			if arrival >= *stream.End || part.Includes(int(read.Site), sequence) && !yield(read) {
 				return
 			}

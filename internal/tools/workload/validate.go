@@ -66,7 +66,8 @@ func (workload *Workload) validate() error {
 		requireBetween(field, "limit", group.Limit, 0, maxUnits)
 		requireBetween(field, "opens_at_s", group.OpensAt, 0, max(workload.Duration, 0))
 	}
-	requireBetween(root, "the number of pools", poolCount, 1, maxPoolCount)
+	requireBetween(root, "shows", workload.ShowCount, 0, maxPoolCount)
+	requireBetween(root, "the number of pools", poolCount*min(max(workload.ShowCount, 1), maxPoolCount), 1, maxPoolCount)
 	requireBetween(root, "the number of streams", len(workload.Streams), 1, maxStreamCount)
 	// The remaining checks and defaults depend on the fields above.
 	if len(*root.errors) > 0 {
@@ -112,6 +113,9 @@ func (stream *Stream) fillDefaults(workload *Workload) {
 	stream.DuplicateDelay = cmp.Or(stream.DuplicateDelay, &Range{0, 1})
 	stream.ReleaseDelay = cmp.Or(stream.ReleaseDelay, &Range{1, 10})
 	stream.ConfirmDelay = cmp.Or(stream.ConfirmDelay, &Range{0, stream.HoldTTL})
+	if workload.ShowCount > 0 {
+		stream.Shows = cmp.Or(stream.Shows, &ShowRange{})
+	}
 	if stream.SiteWeights == nil {
 		stream.SiteWeights = slices.Repeat([]float64{1}, workload.Cluster.SiteCount)
 	}
@@ -125,6 +129,9 @@ func (stream *Stream) validate(field validator, workload *Workload, poolCount in
 	field.require(stream.Rate > 0 && stream.Rate <= 1e8, "rate", stream.Rate, "is required and must be above 0 and at most 1e8")
 	if field.require(len(stream.SiteWeights) == workload.Cluster.SiteCount, "site_weights", stream.SiteWeights, fmt.Sprintf("must have sites=%d entries", workload.Cluster.SiteCount)) {
 		field.requireWeights("site_weights", stream.SiteWeights)
+	}
+	if stream.Shows != nil && field.require(workload.ShowCount > 0, "shows", "{...}", "requires the workload's field shows") {
+		stream.Shows.validate(field.enterField("shows"), workload.ShowCount)
 	}
 	stream.Pools.validate(field.enterField("pools"), poolCount)
 	requireBetween(field, "extra_items length", len(stream.ExtraItems), 0, maxExtraItems)

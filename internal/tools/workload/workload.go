@@ -30,6 +30,7 @@ type Workload struct {
 	Description  string        `json:"description"`
 	Seed         int64         `json:"seed"`
 	Cluster      Cluster       `json:"cluster"`
+	ShowCount    int           `json:"shows,omitzero"`
 	Pools        []PoolGroup   `json:"pools"`
 	Duration     Seconds       `json:"duration_s"`
 	Streams      []Stream      `json:"streams"`
@@ -82,6 +83,7 @@ type Stream struct {
 	Rate              float64           `json:"rate"`
 	ReadsPerAttempt   float64           `json:"reads_per_attempt,omitzero"`
 	SiteWeights       []float64         `json:"site_weights"`
+	Shows             *ShowRange        `json:"shows,omitzero"`
 	Pools             PoolRange         `json:"pools"`
 	ExtraItems        []PoolRange       `json:"extra_items,omitzero"`
 	QuantityWeights   map[int64]float64 `json:"quantity_weights"`
@@ -102,6 +104,8 @@ type PoolRange struct {
 	First int     `json:"first"`
 	Count *int    `json:"count"`
 	Zipf  float64 `json:"zipf"`
+	// IsByLimit multiplies each weight by the pool's limit.
+	IsByLimit bool `json:"by_limit,omitzero"`
 }
 
 // Load reads and validates the workload file at path.
@@ -161,25 +165,42 @@ func describeJSONError(data []byte, err error) error {
 	return fmt.Errorf("line %d: field %q: %w", getLine(data, semanticError.ByteOffset), semanticError.JSONPointer, err)
 }
 
+// RangeGroups yields the index and the group of each pool of every show.
+func (workload *Workload) RangeGroups(yield func(uint32, *PoolGroup) bool) {
+	var index uint32
+	for range max(workload.ShowCount, 1) {
+		for groupIndex := range workload.Pools {
+			for range workload.Pools[groupIndex].Count {
+				if !yield(index, &workload.Pools[groupIndex]) {
+					return
+				}
+				index++
+			}
+		}
+	}
+}
+
 // ListLimits returns the limit of each pool.
 func (workload *Workload) ListLimits() []int64 {
 	var limits []int64
-	for _, group := range workload.Pools {
-		for range group.Count {
-			limits = append(limits, group.Limit)
-		}
+	for _, group := range workload.RangeGroups {
+		limits = append(limits, group.Limit)
 	}
 	return limits
 }
 
-// ScaleLoad multiplies every rate and every pool limit by factor, so that pools sell out at about
-// the same times.
+// ScaleLoad multiplies every rate and the inventory by factor, so that pools sell out at about the same times.
+// It changes the number of shows if the workload has any, and otherwise every limit.
 func (workload *Workload) ScaleLoad(factor float64) error {
 	if !(factor > 0 && factor <= 1e6) {
 		return fmt.Errorf("scale=%v must be above 0 and at most 1000000", factor)
 	}
 	for index := range workload.Streams {
 		workload.Streams[index].Rate *= factor
+	}
+	if workload.ShowCount > 0 {
+		workload.scaleShows(factor)
+		return workload.validate()
 	}
 	for index := range workload.Pools {
 		group := &workload.Pools[index]
