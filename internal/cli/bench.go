@@ -115,6 +115,7 @@ type benchFlags struct {
 	directory, configPath, tokenFile string
 	runID, historyPath               string
 	scale                            float64
+	skipsFaults, skipsReads          bool
 	run                              bench.Run
 }
 
@@ -130,7 +131,9 @@ func (values *benchFlags) addRunFlags(command *cobra.Command) {
 	values.addClusterFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&values.runID, "run", "", "unused name that prefixes the run's pools and ids")
-	flags.Float64Var(&values.scale, "scale", 1, "factor for every rate and every pool limit")
+	flags.Float64Var(&values.scale, "scale", 1, "factor for every rate, and for the number of shows or else every pool limit")
+	flags.BoolVar(&values.skipsFaults, "skip-faults", false, "remove the workload's faults")
+	flags.BoolVar(&values.skipsReads, "skip-reads", false, "remove the workload's availability reads")
 	flags.DurationVar(&values.run.DrainTimeout, "drain-timeout", defaultDrainTimeout, "time to wait for answers after the traffic and the faults have ended")
 	values.run.Driver, values.run.TryTimeout = loadgen.DriverHTTP, defaultTryTimeout
 }
@@ -186,6 +189,12 @@ func (values *benchFlags) loadRun(command *cobra.Command, workloadPath string) (
 	}
 	if run.Workload, err = workload.Load(workloadPath); err != nil {
 		return nil, err
+	}
+	if values.skipsFaults {
+		run.Workload.Faults, run.Workload.RandomFaults = nil, nil
+	}
+	for index := 0; values.skipsReads && index < len(run.Workload.Streams); index++ {
+		run.Workload.Streams[index].ReadsPerAttempt = 0
 	}
 	if values.scale != 1 {
 		if err := run.Workload.ScaleLoad(values.scale); err != nil {

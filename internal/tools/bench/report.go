@@ -30,8 +30,12 @@ type Report struct {
 	History   *history.Verdict `json:"history"`
 	ClockSkew Milliseconds     `json:"clock_skew_ms"`
 	// Ordinary and Hot describe the site-prefixed attempts that arrive while their show has seats.
-	Ordinary            Waits              `json:"ordinary_shows"`
-	Hot                 Waits              `json:"hot_shows"`
+	Ordinary Waits `json:"ordinary_shows"`
+	Hot      Waits `json:"hot_shows"`
+	// WithSeats is both together. Early is its attempts whose pools are under 80% allocated at their arrival.
+	WithSeats           Waits              `json:"attempts_with_seats"`
+	Early               Waits              `json:"early_attempts"`
+	Attempts            Waits              `json:"attempts"`
 	WorstSeconds        WorstSecondsReport `json:"worst_seconds"`
 	Reads               Waits              `json:"reads"`
 	IncompleteReadCount int64              `json:"incomplete_reads"`
@@ -77,13 +81,14 @@ type Waits struct {
 	P50             Milliseconds `json:"p50_ms"`
 	P90             Milliseconds `json:"p90_ms"`
 	P99             Milliseconds `json:"p99_ms"`
+	P999            Milliseconds `json:"p999_ms"`
 	Max             Milliseconds `json:"max_ms"`
 }
 
 // SummarizeWaits returns the percentiles of a histogram.
 func SummarizeWaits(histogram *loadgen.Histogram) Waits {
 	getPercentile := func(percent float64) Milliseconds { return convertWait(histogram.GetPercentile(percent)) }
-	return Waits{histogram.GetCount(), histogram.UnansweredCount, getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(100)}
+	return Waits{histogram.GetCount(), histogram.UnansweredCount, getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(99.9), getPercentile(100)}
 }
 
 var classNames = [loadgen.ClassCount]struct{ key, label string }{
@@ -207,6 +212,10 @@ func newReport(record *Record) *Report {
 		GeneratorLag: SummarizeWaits(&measurements.Lag), CutSales: measurements.CutSales,
 		FloorRoundTrip: SummarizeWaits(&record.Floor.RoundTrip), FloorFsync: SummarizeWaits(&record.Floor.Fsync),
 	}
+	var withSeats loadgen.Histogram
+	withSeats.Merge(&measurements.Ordinary)
+	withSeats.Merge(&measurements.Hot)
+	report.WithSeats, report.Early, report.Attempts = SummarizeWaits(&withSeats), SummarizeWaits(&measurements.Early), SummarizeWaits(&measurements.Attempts)
 	for index, site := range measurements.Sites {
 		report.Sites = append(report.Sites, SiteReport{header.SiteNames[index], SummarizeWaits(&site.Waits), site.UnavailableCount, site.ClientCount})
 	}

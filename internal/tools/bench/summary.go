@@ -16,6 +16,11 @@ func (report *Report) WriteSummary(output io.Writer) error {
 		report.formatVerdict(), report.Workload, report.NodeCount, report.Driver, report.IDKind, report.AnswerCount)
 	fmt.Fprintf(&line, " ordinary_p50=%v ordinary_p99=%v worst_second_p99=%v worst_goodput_percent=%.0f hot_p99=%v",
 		report.Ordinary.P50, report.Ordinary.P99, report.WorstSeconds.OrdinaryP99, report.WorstSeconds.GoodputPercent, report.Hot.P99)
+	fmt.Fprintf(&line, " with_seats_p99=%v early_p99=%v attempts_p999=%v sales_percent=%.2f",
+		report.WithSeats.P99, report.Early.P99, report.Attempts.P999, 100*divideOrZero(float64(report.Seats.Sold), float64(report.Seats.IdealSold)))
+	if report.Reads.Count > 0 {
+		fmt.Fprintf(&line, " reads_p99=%v failed_reads=%d incomplete_reads=%d", report.Reads.P99, report.Reads.UnansweredCount, report.IncompleteReadCount)
+	}
 	for _, class := range []loadgen.Class{
 		loadgen.ClassGrants, loadgen.ClassRefusals, loadgen.ClassLateRefusals, loadgen.ClassOpenReleases, loadgen.ClassSoldOutReleases, loadgen.ClassConfirms,
 	} {

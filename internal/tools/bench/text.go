@@ -32,14 +32,14 @@ type WaitTable struct{ *tabwriter.Writer }
 // NewWaitTable starts a table. The caller must call Flush.
 func NewWaitTable(output io.Writer) WaitTable {
 	table := WaitTable{tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
-	fmt.Fprintf(table, "WAIT IN MS\t%9s%9s%9s%9s%9s\n", "COUNT", "P50", "P90", "P99", "MAX")
+	fmt.Fprintf(table, "WAIT IN MS\t%9s%9s%9s%9s%9s%9s\n", "COUNT", "P50", "P90", "P99", "P99.9", "MAX")
 	return table
 }
 
 // AddRow prints waits, unless there are none.
 func (table WaitTable) AddRow(label string, waits Waits) {
 	if waits.Count > 0 {
-		fmt.Fprintf(table, "%s\t%9d%9s%9s%9s%9s\n", label, waits.Count, waits.P50, waits.P90, waits.P99, waits.Max)
+		fmt.Fprintf(table, "%s\t%9d%9s%9s%9s%9s%9s\n", label, waits.Count, waits.P50, waits.P90, waits.P99, waits.P999, waits.Max)
 	}
 }
 
@@ -57,6 +57,10 @@ func (report *Report) WriteText(output io.Writer) error {
 		table.AddRow(label, site.Waits)
 	}
 	table.AddRow("hot shows, while they have seats", report.Hot)
+	table.AddRow("all attempts with seats", report.WithSeats)
+	table.AddRow("  of pools then under 80% allocated", report.Early)
+	table.AddRow("all refusals", report.Waits[classNames[loadgen.ClassRefusals].key])
+	table.AddRow("all attempts", report.Attempts)
 	for index, stream := range report.Streams {
 		for _, class := range classNames {
 			table.AddRow(fmt.Sprintf("stream %d: %s", index, class.label), stream.Waits[class.key])

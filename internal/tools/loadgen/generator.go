@@ -44,6 +44,7 @@ type Config struct {
 type Generator struct {
 	config Config
 	driver driver
+	reader poolReader
 	cuts   workload.Cuts
 	// ctx ends when the traffic stops. Requests that are pending then count as having no response.
 	ctx         context.Context
@@ -86,12 +87,9 @@ func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 	for index := range config.Plan.Attempts {
 		siteRates[config.Plan.Attempts[index].Site] += 1 / float64(config.Workload.Duration)
 	}
-	generator.reads.statuses = map[history.Status]struct{}{}
-	for streamIndex := range config.Workload.Streams {
-		for read := range config.Workload.GenerateReads(streamIndex, config.Part) {
-			siteRates[read.Site] += 1 / float64(config.Workload.Duration)
-			generator.reads.totalCount++
-		}
+	generator.reads.planReads(&config)
+	for siteIndex, rate := range generator.reads.siteRates {
+		siteRates[siteIndex] += rate
 	}
 	for siteIndex, rate := range siteRates {
 		if rate > 0 && config.Driver != DriverHTTP {
@@ -104,15 +102,19 @@ func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 	}
 	generator.ctx, generator.cancel = context.WithCancel(ctx)
 	var err error
-	switch config.Driver {
+	switch nodes := newHTTPDriver(config.Target); config.Driver {
 	case DriverHTTP:
-		driver := newHTTPDriver(config.Target)
-		driver.openConnections(generator.ctx, siteRates)
-		generator.driver = driver
+		nodes.openConnections(generator.ctx, siteRates, preopenedWait)
+		generator.driver, generator.reader = nodes, nodes
 	case DriverClient:
+		// The Go client would send the same plain requests, at several times the cost.
+		generator.reader = nodes
+		nodes.openConnections(generator.ctx, generator.reads.siteRates, absorbedReadWait)
 		generator.driver, err = newClientDriver(generator.ctx, config, siteRates)
 	case DriverProxy:
-		generator.driver, err = newProxyDriver(generator.ctx, config, siteRates)
+		var proxies *proxyDriver
+		proxies, err = newProxyDriver(generator.ctx, config, siteRates)
+		generator.driver, generator.reader = proxies, proxies
 	default:
 		err = config.Validate()
 	}
@@ -141,10 +143,7 @@ func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
 	threadCount := minThreadCount + (len(attempts)+generator.reads.totalCount)/int(1+ratePerThread*generator.config.Workload.Duration)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(threadCount, runtime.GOMAXPROCS(0))))
 	random := rand.New(rand.NewPCG(uint64(generator.config.Workload.Seed), uint64(len(attempts))))
-	for streamIndex := range generator.config.Workload.Streams {
-		generator.reads.pendingCount.Add(1)
-		generator.reads.running.Go(func() { generator.sendReads(streamIndex) })
-	}
+	generator.startReads()
 	var due []*request
 	for nextIndex, isIdle := 0, false; !isIdle; {
 		now := generator.GetElapsed()
@@ -180,8 +179,7 @@ func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
 	}
 	generator.cancel()
 	generator.tries.Wait()
-	generator.reads.running.Wait()
-	generator.measurements.Reads = generator.reads.measurements
+	generator.measurements.Reads = generator.finishReads()
 	if proxies, isProxy := generator.driver.(*proxyDriver); isProxy {
 		generator.measurements.ProxyCPUTime = proxies.waitForExits()
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -66,11 +67,11 @@ func newHTTPDriver(target *Target) *httpDriver {
 
 // openConnections prepares each node for its share of siteRates, in attempts per second. A node
 // that is down is not an error, since the run may be meant to measure that.
-func (driver *httpDriver) openConnections(ctx context.Context, siteRates []float64) {
+func (driver *httpDriver) openConnections(ctx context.Context, siteRates []float64, absorbedWait time.Duration) {
 	var group errgroup.Group
 	group.SetLimit(64)
 	for siteIndex, pools := range driver.pools {
-		count := 1 + min(int(siteRates[siteIndex]*preopenedWait.Seconds())/len(pools), maxPreopened)
+		count := min(int(math.Ceil(siteRates[siteIndex]*absorbedWait.Seconds()/float64(len(pools)))), maxPreopened)
 		for _, pool := range pools {
 			group.Go(func() (err error) {
 				for index := 0; index < count && err == nil; index++ {

@@ -32,6 +32,8 @@ const lateRefusalDelay = time.Second
 type Measurements struct {
 	// Ordinary and Hot hold the site-prefixed attempts that arrive while their pool has seats.
 	Ordinary, Hot Histogram
+	// Early holds those of them that are workload.Attempt.IsEarly, and Attempts every attempt.
+	Early, Attempts Histogram
 	// Lag is the time from the schedule to the first send.
 	Lag      Histogram
 	Streams  []StreamMeasurements
@@ -108,8 +110,8 @@ func isRefusalOrFinal(call *history.Call) bool {
 }
 
 // addRequest records a finished request. The result of response is not final if no final response arrived.
-func (measurements *Measurements) addRequest(request *request, response *history.Call, ideal *workload.IdealPool) {
-	attempt, wait := request.attempt, InfiniteWait
+func (measurements *Measurements) addRequest(request *request, response *history.Call, plan *workload.Plan) {
+	attempt, ideal, wait := request.attempt, &plan.Pools[request.attempt.Pool], InfiniteWait
 	measurements.getSecond(request.scheduledAt).RequestCount++
 	if isRefusalOrFinal(response) {
 		wait = response.End - request.scheduledAt
@@ -144,13 +146,19 @@ func (measurements *Measurements) addRequest(request *request, response *history
 			waits[ClassLateRefusals].Record(wait)
 		}
 	}
-	if request.operation == history.OperationGrant && attempt.HasSeats && !attempt.HasBareID {
-		measurements.addAttemptWithSeats(request, wait, ideal.IsHot)
+	if request.operation != history.OperationGrant {
+		return
+	}
+	if measurements.Attempts.Record(wait); attempt.HasSeats && !attempt.HasBareID {
+		measurements.addAttemptWithSeats(request, wait, !plan.IsOrdinary(attempt))
 	}
 }
 
 func (measurements *Measurements) addAttemptWithSeats(request *request, wait time.Duration, isHot bool) {
 	second := measurements.getSecond(request.scheduledAt)
+	if request.attempt.IsEarly {
+		measurements.Early.Record(wait)
+	}
 	if isHot {
 		measurements.Hot.Record(wait)
 		second.Hot.Record(wait)
@@ -193,6 +201,8 @@ func (measurements *Measurements) addSales(request *request, response *history.C
 func (measurements *Measurements) Merge(other *Measurements) {
 	measurements.Ordinary.Merge(&other.Ordinary)
 	measurements.Hot.Merge(&other.Hot)
+	measurements.Early.Merge(&other.Early)
+	measurements.Attempts.Merge(&other.Attempts)
 	measurements.Lag.Merge(&other.Lag)
 	measurements.CutSales.Merge(other.CutSales)
 	measurements.Reads.merge(&other.Reads)

@@ -2,10 +2,9 @@ package loadgen
 
 import (
 	"context"
-	"errors"
 	"iter"
-	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,10 +18,13 @@ import (
 )
 
 const (
-	// statusResolution is the unit to which the times of a status are rounded outward, so that equal ones are kept once.
-	statusResolution = 50 * time.Millisecond
-	// A read that arrives while maxPendingReads are in progress counts as unanswered.
-	maxPendingReads = 50_000
+	// maxCheckedReads bounds the statuses that the parts of a site, or of all sites, keep together.
+	maxCheckedReads = 1_000_000
+	// A read that arrives while its site has maxQueuedReads counts as unanswered.
+	maxQueuedReads = 50_000
+	// No read queues while responses take under absorbedReadWait.
+	absorbedReadWait  = 10 * time.Millisecond
+	minReadersPerNode = 4
 	// These bound the doubling delay of a read that has found no connection.
 	minConnectionDelay, maxConnectionDelay = 20 * time.Millisecond, 2 * time.Second
 )
@@ -43,18 +45,56 @@ func (reads *ReadMeasurements) merge(other *ReadMeasurements) {
 
 // poolReads has its own mutex, so that reads do not delay the recording of attempts.
 type poolReads struct {
+	// siteRates holds the reads per second while every stream runs.
+	siteRates  []float64
 	totalCount int
-	// pendingCount counts the reads in progress, and the streams that have more.
+	// One status in checkInterval is kept for the checker.
+	checkInterval uint64
+	// queues is indexed by site.
+	queues []chan workload.Attempt
+	// pendingCount counts the reads that are queued or in progress, and the streams that have more.
 	pendingCount atomic.Int64
 	running      sync.WaitGroup
 
 	mutex        sync.Mutex
 	measurements ReadMeasurements
-	statuses     map[history.Status]struct{}
+	statuses     []history.Status
 }
 
-// sendReads sends the reads of one stream on schedule.
-func (generator *Generator) sendReads(streamIndex int) {
+func (reads *poolReads) planReads(config *Config) {
+	reads.siteRates = make([]float64, config.Workload.Cluster.SiteCount)
+	for streamIndex, stream := range config.Workload.Streams {
+		for site, rate := range config.Workload.ListReadRates(streamIndex, config.Part) {
+			reads.siteRates[site] += rate
+			reads.totalCount += int(rate * float64(*stream.End-stream.Start))
+		}
+	}
+	reads.checkInterval = uint64(1 + reads.totalCount*config.Part.Count/maxCheckedReads)
+}
+
+// startReads starts a fixed number of readers, each of which keeps to one node. A goroutine and a connection for each read
+// would multiply the work of the generator and of the nodes whenever either is late.
+func (generator *Generator) startReads() {
+	reads := &generator.reads
+	reads.queues = make([]chan workload.Attempt, len(reads.siteRates))
+	for site, rate := range reads.siteRates {
+		if rate == 0 {
+			continue
+		}
+		reads.queues[site] = make(chan workload.Attempt, maxQueuedReads)
+		nodeCount := len(generator.config.Target.ListAddresses(site))
+		for index := range nodeCount * min(minReadersPerNode+int(rate*absorbedReadWait.Seconds())/nodeCount, maxPreopened) {
+			reads.running.Go(func() { generator.runReader(reads.queues[site], index) })
+		}
+	}
+	for streamIndex := range generator.config.Workload.Streams {
+		reads.pendingCount.Add(1)
+		reads.running.Go(func() { generator.queueReads(streamIndex) })
+	}
+}
+
+// queueReads passes the reads of one stream to the readers on schedule.
+func (generator *Generator) queueReads(streamIndex int) {
 	defer generator.reads.pendingCount.Add(-1)
 	for read := range generator.config.Workload.GenerateReads(streamIndex, generator.config.Part) {
 		for now := generator.GetElapsed(); now < read.Arrival && generator.ctx.Err() == nil; now = generator.GetElapsed() {
@@ -64,19 +104,32 @@ func (generator *Generator) sendReads(streamIndex int) {
 			return
 		}
 		generator.reads.pendingCount.Add(1)
-		generator.reads.running.Go(func() { generator.sendRead(&read) })
+		select {
+		case generator.reads.queues[read.Site] <- read:
+		default:
+			generator.recordRead(&read, generator.GetElapsed(), nil, 0)
+		}
 	}
 }
 
-func (generator *Generator) sendRead(read *workload.Attempt) {
-	reads, name, start := &generator.reads, generator.config.Target.FormatPoolName(read.Pool), generator.GetElapsed()
-	defer reads.pendingCount.Add(-1)
-	var pool client.Pool
-	var status int
-	if reads.pendingCount.Load() <= maxPendingReads {
-		pool, status = generator.driver.readPool(generator.ctx, try{attempt: read, site: read.Site, nodeIndex: int(read.Sequence) / generator.config.Part.Count}, name)
+func (generator *Generator) runReader(queue <-chan workload.Attempt, nodeIndex int) {
+	var read workload.Attempt
+	for {
+		select {
+		case read = <-queue:
+			start := generator.GetElapsed()
+			pool, status := generator.reader.readPool(generator.ctx, try{attempt: &read, site: read.Site, nodeIndex: nodeIndex}, generator.config.Target.FormatPoolName(read.Pool))
+			generator.recordRead(&read, start, &pool, status)
+		case <-generator.ctx.Done():
+			return
+		}
 	}
-	end := generator.GetElapsed()
+}
+
+// recordRead takes the HTTP status, or 0 without a response.
+func (generator *Generator) recordRead(read *workload.Attempt, start time.Duration, pool *client.Pool, status int) {
+	reads, name, end := &generator.reads, generator.config.Target.FormatPoolName(read.Pool), generator.GetElapsed()
+	defer reads.pendingCount.Add(-1)
 	reads.mutex.Lock()
 	defer reads.mutex.Unlock()
 	wait := end - read.Arrival
@@ -87,18 +140,30 @@ func (generator *Generator) sendRead(read *workload.Attempt) {
 		reads.measurements.UnexpectedCount++
 	case !pool.Complete:
 		reads.measurements.IncompleteCount++
-	default:
-		reads.statuses[history.Status{
-			Start: start.Truncate(statusResolution), End: end.Truncate(statusResolution) + statusResolution, Pool: read.Pool,
+	case read.Sequence%reads.checkInterval == 0:
+		reads.statuses = append(reads.statuses, history.Status{
+			Start: start, End: end, Pool: read.Pool,
 			Limit: pool.Limit, Allocated: pool.Allocated, UnverifiedExcess: pool.UnverifiedExcess, Available: pool.Available,
-		}] = struct{}{}
+		})
 	}
 	reads.measurements.Waits.Record(wait)
 }
 
-// RangeStatuses yields the complete responses to the reads. No read may be in progress.
+// finishReads follows the end of generator.ctx. The reads that are still queued have no response.
+func (generator *Generator) finishReads() ReadMeasurements {
+	generator.reads.running.Wait()
+	generator.reads.measurements.Waits.UnansweredCount += generator.reads.pendingCount.Load()
+	return generator.reads.measurements
+}
+
+// RangeStatuses yields the complete responses that are kept for the checker. No read may be in progress.
 func (generator *Generator) RangeStatuses() iter.Seq[history.Status] {
-	return maps.Keys(generator.reads.statuses)
+	return slices.Values(generator.reads.statuses)
+}
+
+// poolReader returns the HTTP status of a read of a pool, or 0 without a response.
+type poolReader interface {
+	readPool(ctx context.Context, try try, name string) (pool client.Pool, status int)
 }
 
 func (driver *httpDriver) readPool(ctx context.Context, try try, name string) (pool client.Pool, status int) {
@@ -123,14 +188,4 @@ func (driver *httpDriver) readPool(ctx context.Context, try try, name string) (p
 
 func (driver *proxyDriver) readPool(ctx context.Context, try try, name string) (pool client.Pool, status int) {
 	return selectClient(driver.proxies, try.attempt).http.readPool(ctx, try, name)
-}
-
-func (driver *clientDriver) readPool(ctx context.Context, try try, name string) (pool client.Pool, status int) {
-	pool, err := selectClient(driver.clients, try.attempt).GetPool(ctx, name)
-	if problem, found := errors.AsType[*client.Error](err); found {
-		return pool, problem.Status
-	} else if err != nil {
-		return pool, 0
-	}
-	return pool, http.StatusOK
 }

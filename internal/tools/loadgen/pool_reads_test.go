@@ -28,7 +28,8 @@ func TestEveryReadIsSentOnceAndClassified(t *testing.T) {
 		exchange.SetStatusCode([]int{http.StatusOK, http.StatusOK, http.StatusServiceUnavailable, http.StatusNotFound}[kind])
 		fmt.Fprintf(exchange, `{"name":%q,"allocated":%d,"complete":%t}`, path.Base(string(exchange.Path())), 7+kind, kind == 0)
 	})
-	generator.config.Workload.Streams[0].ReadsPerAttempt, generator.config.Part = 1, workload.Whole
+	generator.config.Workload.Streams[0].ReadsPerAttempt = 1
+	generator.reads.planReads(&generator.config)
 	reads := generator.SendTraffic(time.Minute).Reads
 	expectedCount := int64(len(slices.Collect(generator.config.Workload.GenerateReads(0, workload.Whole))))
 	if reads.Waits.GetCount() != expectedCount || reads.IncompleteCount != kindCounts[1].Load() || reads.UnexpectedCount != kindCounts[3].Load() ||

@@ -43,7 +43,7 @@ func newProxyDriver(ctx context.Context, config Config, siteRates []float64) (*p
 		}
 		pools := [][]*connectionPool{{{target: &local, address: address, budget: budget}}}
 		process.http = &httpDriver{target: &local, pools: pools}
-		process.http.openConnections(ctx, []float64{siteRates[siteIndex] / float64(config.ClientCount)})
+		process.http.openConnections(ctx, []float64{siteRates[siteIndex] / float64(config.ClientCount)}, preopenedWait)
 		process.http.pools = slices.Repeat(pools, len(siteRates))
 		return process, process.openStreams(ctx, config, siteIndex)
 	})

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/tools/history"
 	"github.com/escrowd/escrowd/internal/tools/workload"
@@ -32,8 +31,6 @@ type driver interface {
 	obtainID(ctx context.Context, try try) (id, reason string)
 	// send sends one try and fills in the call's response.
 	send(ctx context.Context, try try, call *history.Call) (reason string)
-	// readPool returns the HTTP status of a read of a pool, or 0 without a response.
-	readPool(ctx context.Context, try try, name string) (pool client.Pool, status int)
 }
 
 // try names the node that gets one send of a request.
@@ -147,9 +144,6 @@ func (generator *Generator) ensureID(attemptIndex int, try try) (reason string) 
 	return reason
 }
 
-// unitsPerIDWidth follows the advice of docs/api.md.
-const unitsPerIDWidth = 2000
-
 // getID returns the adaptive id of an attempt that has obtained one, and the computed id of any other.
 func (generator *Generator) getID(attemptIndex int) string {
 	if id := generator.ids[attemptIndex].Load(); id != nil {
@@ -159,8 +153,8 @@ func (generator *Generator) getID(attemptIndex int) string {
 	if generator.config.IDKind != IDsPool || attempt.HasBareID {
 		return target.formatID(attempt)
 	}
-	width := 1 + int(generator.config.Plan.Pools[attempt.Pool].Limit/unitsPerIDWidth)
-	return topology.FormatPoolID(target.Cluster.Sites[attempt.Site].Name, target.FormatPoolName(attempt.Pool), width, strconv.FormatUint(attempt.Sequence, 10))
+	pool, width := generator.config.Plan.SelectIDPool(attempt)
+	return topology.FormatPoolID(target.Cluster.Sites[attempt.Site].Name, target.FormatPoolName(pool), width, strconv.FormatUint(attempt.Sequence, 10))
 }
 
 // resumeBacklog retries the oldest queued requests of a site. The caller holds generator.mutex.
@@ -256,7 +250,7 @@ var followUpOperations = [...]history.Operation{
 // finishRequest measures a request and schedules its follow-up. The caller holds generator.mutex.
 func (generator *Generator) finishRequest(finished *request, response *history.Call) {
 	attempt := finished.attempt
-	generator.measurements.addRequest(finished, response, &generator.config.Plan.Pools[attempt.Pool])
+	generator.measurements.addRequest(finished, response, generator.config.Plan)
 	generator.pendingCount--
 	if response.Result == history.ResultPoolClosed && !finished.isDuplicate {
 		generator.wasClosed[finished.attemptIndex] = true

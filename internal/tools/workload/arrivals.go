@@ -43,6 +43,8 @@ type Attempt struct {
 	HasExtension bool
 	// HasSeats is set if the ideal central counter grants the attempt.
 	HasSeats bool
+	// IsEarly is set if, in addition, each of its pools is then still under 80% allocated.
+	IsEarly bool
 }
 
 // IsCart reports whether the attempt has more pools than Pool.
@@ -92,8 +94,10 @@ func newDistribution(weights []float64) distribution {
 	return cumulative
 }
 
+func (cumulative distribution) getTotal() float64 { return cumulative[len(cumulative)-1] }
+
 func (cumulative distribution) draw(random *rand.Rand) int {
-	target := random.Float64() * cumulative[len(cumulative)-1]
+	target := random.Float64() * cumulative.getTotal()
 	return sort.Search(len(cumulative)-1, func(index int) bool { return cumulative[index] > target })
 }
 

@@ -44,6 +44,30 @@ type IdealPool struct {
 	IsHot bool
 }
 
+// IsOrdinary reports whether none of the attempt's pools is hot.
+func (plan *Plan) IsOrdinary(attempt *Attempt) bool {
+	for index := range attempt.RangePools {
+		if plan.Pools[index].IsHot {
+			return false
+		}
+	}
+	return true
+}
+
+// unitsPerIDWidth follows the advice of docs/api.md.
+const unitsPerIDWidth = 2000
+
+// SelectIDPool returns the pool and the width that an id computed by the shop names: those of the attempt's smallest pool.
+func (plan *Plan) SelectIDPool(attempt *Attempt) (pool uint32, width int) {
+	pool = attempt.Pool
+	for index := range attempt.RangePools {
+		if plan.Pools[index].Limit < plan.Pools[pool].Limit {
+			pool = index
+		}
+	}
+	return pool, 1 + int(plan.Pools[pool].Limit/unitsPerIDWidth)
+}
+
 // getReturnDelay returns the time from a grant to the return of its units, or deadline.Never.
 func (attempt *Attempt) getReturnDelay() time.Duration {
 	switch lifetime := attempt.GetExtensionDelay() + attempt.TTL; {
@@ -81,7 +105,7 @@ func (workload *Workload) MakeFilteredPlan(isIncluded func(Attempt) bool) *Plan 
 		for index := range attempt.RangePools {
 			isOpen, isCovered = isOpen && attempt.Arrival >= plan.Pools[index].OpensAt, isCovered && free[index] >= attempt.Quantity
 		}
-		attempt.HasSeats = isOpen && isCovered
+		attempt.HasSeats, attempt.IsEarly = isOpen && isCovered, isOpen && isCovered
 		for index := range attempt.RangePools {
 			pool, isShort := &plan.Pools[index], free[index] < attempt.Quantity
 			if attempt.HasSeats {
@@ -94,7 +118,9 @@ func (workload *Workload) MakeFilteredPlan(isIncluded func(Attempt) bool) *Plan 
 			} else if isOpen && isShort {
 				pool.SoldOutAt = min(pool.SoldOutAt, attempt.Arrival)
 			}
-			pool.IsHot = pool.IsHot || isShort || attempt.Arrival < pool.OpensAt || free[index]*5 <= pool.Limit
+			isNearLimit := free[index]*5 <= pool.Limit
+			attempt.IsEarly = attempt.IsEarly && !isNearLimit
+			pool.IsHot = pool.IsHot || isShort || attempt.Arrival < pool.OpensAt || isNearLimit
 		}
 		if isIncluded(attempt) {
 			plan.Attempts = append(plan.Attempts, attempt)
