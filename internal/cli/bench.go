@@ -144,6 +144,7 @@ func (values *benchFlags) addLoadFlags(command *cobra.Command) {
 	flags.StringVar(&values.run.IDKind, "ids", "", "adaptive for ids that name the fastest shard, pool for ids that name their pool, or hashed (default: hashed with --driver http or --by-shard, else adaptive)")
 	flags.IntVar(&values.run.ClientCount, "clients", 0,
 		fmt.Sprintf("independent clients or proxies per site in this process (default: %d divided by the number of parts; 1 with --by-shard)", loadgen.DefaultSiteClientCount))
+	flags.IntVar(&values.run.ReadProxyCount, "read-proxies", 0, "proxies per site that this process starts for the availability reads (default: the reads go to the nodes)")
 	flags.DurationVar(&values.run.TryTimeout, "try-timeout", defaultTryTimeout, "time after which the http driver also tries the next node")
 	flags.BoolVar(&values.run.HasExternalFaults, "external-faults", false, "another tool injects faults: skip those of the workload, and allow late expiries")
 	flags.StringVar(&values.historyPath, "history", "", "write every call to this file as gzipped JSON Lines (default: a temporary file, if the run fails)")

@@ -30,6 +30,7 @@ func (summary *Summary) Check(audits []Audit) *Verdict {
 	}
 	for _, index := range slices.Sorted(maps.Keys(summary.Pools)) {
 		checker.index, checker.pool = index, summary.Pools[index]
+		checker.pool.compact() // Merge only appends, so that its time does not grow with the square of the number of parts.
 		checker.checkLifecycle()
 		checker.checkExistence()
 		checker.checkOversell()

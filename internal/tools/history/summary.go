@@ -74,7 +74,6 @@ func (summary *Summary) Merge(other *Summary) error {
 		if added.LastGrant != nil {
 			pool.noteGrant(added.LastGrant)
 		}
-		pool.compact()
 	}
 	return nil
 }

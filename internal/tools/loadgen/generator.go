@@ -54,13 +54,14 @@ type Generator struct {
 	// ids is indexed like Plan.Attempts, and holds each adaptive id from its first try on.
 	ids   []atomic.Pointer[string]
 	reads poolReads
+	// idleWorkers has a receiver for each goroutine that waits for a request.
+	idleWorkers chan *request
 	// tries counts the sends in progress.
 	tries   sync.WaitGroup
 	buckets [bucketCount]struct {
 		sync.Mutex
-		calls []history.Call
-		// cartCalls is by attempt index.
-		cartCalls map[int][]history.Call
+		calls     []history.Call
+		cartCalls []indexedCall
 	}
 
 	mutex        sync.Mutex
@@ -75,9 +76,16 @@ type Generator struct {
 	hasFollowUp, wasClosed []bool
 }
 
+// indexedCall has no pointer, so the garbage collector does not scan the history.
+type indexedCall struct {
+	attemptIndex int
+	call         history.Call
+}
+
 // NewGenerator opens the connections for a run. The end of ctx stops the run and closes them.
 func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 	generator := &Generator{config: config, hasFollowUp: make([]bool, len(config.Plan.Attempts)), wasClosed: make([]bool, len(config.Plan.Attempts))}
+	generator.idleWorkers = make(chan *request)
 	generator.cuts = workload.SelectCuts(config.Workload.ListFaults())
 	generator.ids = make([]atomic.Pointer[string], len(config.Plan.Attempts))
 	retryRate := max(minRetryRate, retryRateFactor*float64(len(config.Plan.Attempts))/float64(config.Workload.Duration))
@@ -88,41 +96,49 @@ func NewGenerator(ctx context.Context, config Config) (*Generator, error) {
 		siteRates[config.Plan.Attempts[index].Site] += 1 / float64(config.Workload.Duration)
 	}
 	generator.reads.planReads(&config)
-	for siteIndex, rate := range generator.reads.siteRates {
-		siteRates[siteIndex] += rate
-	}
 	for siteIndex, rate := range siteRates {
 		if rate > 0 && config.Driver != DriverHTTP {
 			getElement(&generator.measurements.Sites, siteIndex).ClientCount = config.ClientCount
 		}
 	}
 	for index := range generator.buckets {
-		generator.buckets[index].cartCalls = map[int][]history.Call{}
 		generator.buckets[index].calls = make([]history.Call, 0, len(config.Plan.Attempts)*5/2/bucketCount)
 	}
 	generator.ctx, generator.cancel = context.WithCancel(ctx)
-	var err error
-	switch nodes := newHTTPDriver(config.Target); config.Driver {
-	case DriverHTTP:
-		nodes.openConnections(generator.ctx, siteRates, preopenedWait)
-		generator.driver, generator.reader = nodes, nodes
-	case DriverClient:
-		// The Go client would send the same plain requests, at several times the cost.
-		generator.reader = nodes
-		nodes.openConnections(generator.ctx, generator.reads.siteRates, absorbedReadWait)
-		generator.driver, err = newClientDriver(generator.ctx, config, siteRates)
-	case DriverProxy:
-		var proxies *proxyDriver
-		proxies, err = newProxyDriver(generator.ctx, config, siteRates)
-		generator.driver, generator.reader = proxies, proxies
-	default:
-		err = config.Validate()
-	}
-	if err != nil {
+	if err := generator.openDrivers(siteRates); err != nil {
 		generator.cancel()
 		return nil, err
 	}
 	return generator, nil
+}
+
+// openDrivers takes the attempts per second of each site.
+func (generator *Generator) openDrivers(siteRates []float64) (err error) {
+	config, readRates := generator.config, generator.reads.siteRates
+	switch config.Driver {
+	case DriverHTTP:
+		nodes := newHTTPDriver(config.Target)
+		nodes.openConnections(generator.ctx, siteRates, preopenedWait)
+		generator.driver = nodes
+	case DriverClient:
+		generator.driver, err = newClientDriver(generator.ctx, config, siteRates)
+	case DriverProxy:
+		generator.driver, err = newProxyDriver(generator.ctx, config, siteRates)
+	default:
+		err = config.Validate()
+	}
+	if err != nil {
+		return err
+	}
+	if config.ClientCount = config.ReadProxyCount; config.ClientCount > 0 {
+		generator.reader, err = newProxyDriver(generator.ctx, config, readRates)
+		return err
+	}
+	// The Go client would send the same plain requests, at several times the cost.
+	nodes := newHTTPDriver(config.Target)
+	nodes.openConnections(generator.ctx, readRates, absorbedReadWait)
+	generator.reader = nodes
+	return nil
 }
 
 // SetStart sets time 0 of the workload and of the history. It must precede SendTraffic.
@@ -168,7 +184,7 @@ func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
 
 		for _, request := range due {
 			request.firstNodeIndex = random.IntN(1 << 30)
-			go generator.runTry(request)
+			generator.dispatchRequest(request)
 		}
 		due = due[:0]
 		if nextIndex < len(attempts) {
@@ -178,12 +194,29 @@ func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
 		sleepPrecisely(min(wakeAt, now+maxSleep) - now)
 	}
 	generator.cancel()
+	close(generator.idleWorkers)
 	generator.tries.Wait()
 	generator.measurements.Reads = generator.finishReads()
-	if proxies, isProxy := generator.driver.(*proxyDriver); isProxy {
-		generator.measurements.ProxyCPUTime = proxies.waitForExits()
+	for _, sender := range []any{generator.driver, generator.reader} {
+		if proxies, isProxy := sender.(*proxyDriver); isProxy {
+			generator.measurements.ProxyCPUTime += proxies.waitForExits()
+		}
 	}
 	return &generator.measurements
+}
+
+// dispatchRequest reuses a goroutine if one is idle. Growing the stack of a new one took a fifth of the generator's time.
+func (generator *Generator) dispatchRequest(first *request) {
+	select {
+	case generator.idleWorkers <- first:
+	default:
+		go func() {
+			generator.runTry(first)
+			for request := range generator.idleWorkers {
+				generator.runTry(request)
+			}
+		}()
+	}
 }
 
 // sleepPrecisely sleeps in a system call, because an idle Go process rounds timers up to 1 ms.
@@ -216,7 +249,7 @@ func (generator *Generator) recordCall(attemptIndex int, call *history.Call) {
 	bucket.Lock()
 	defer bucket.Unlock()
 	if generator.config.Plan.Attempts[attemptIndex].IsCart() {
-		bucket.cartCalls[attemptIndex] = append(bucket.cartCalls[attemptIndex], *call)
+		bucket.cartCalls = append(bucket.cartCalls, indexedCall{attemptIndex, *call})
 	} else {
 		bucket.calls = append(bucket.calls, *call)
 	}
@@ -226,10 +259,14 @@ func (generator *Generator) recordCall(attemptIndex int, call *history.Call) {
 func (generator *Generator) ListCalls() (groups [][]history.Call) {
 	for index := range generator.buckets {
 		bucket := &generator.buckets[index]
-		for attemptIndex, calls := range bucket.cartCalls {
+		callsByAttempt := map[int][]history.Call{}
+		for _, cartCall := range bucket.cartCalls {
+			callsByAttempt[cartCall.attemptIndex] = append(callsByAttempt[cartCall.attemptIndex], cartCall.call)
+		}
+		for attemptIndex, calls := range callsByAttempt {
 			bucket.calls = appendCartHistory(bucket.calls, &generator.config.Plan.Attempts[attemptIndex], calls)
 		}
-		clear(bucket.cartCalls)
+		bucket.cartCalls = nil
 		groups = append(groups, bucket.calls)
 	}
 	return groups

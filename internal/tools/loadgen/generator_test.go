@@ -72,7 +72,7 @@ func startGenerator(t testing.TB, rate, seconds float64, handlers ...fasthttp.Re
 	if err != nil {
 		t.Fatal(err)
 	}
-	generator, err := NewGenerator(t.Context(), Config{Part: workload.Whole, 
+	generator, err := NewGenerator(t.Context(), Config{Part: workload.Whole,
 		Target:   &Target{Cluster: &topology.Cluster{Sites: []topology.Site{site}}, RunID: "test"},
 		Workload: parsed, Plan: parsed.MakePlan(workload.Whole), Options: Options{Driver: DriverHTTP, TryTimeout: 50 * time.Millisecond},
 	})

@@ -37,6 +37,8 @@ type Options struct {
 	IDKind string
 	// ClientCount is the number of independent clients for each site.
 	ClientCount int
+	// ReadProxyCount, unless 0, is the number of proxies for each site that serve the availability reads.
+	ReadProxyCount int
 	// TryTimeout is how long the HTTP driver waits for a node before it also tries the next one.
 	TryTimeout time.Duration
 }
@@ -66,6 +68,8 @@ func (options *Options) Validate() error {
 		return fmt.Errorf("--ids=%q must be %s, %s or %s", options.IDKind, IDsAdaptive, IDsHashed, IDsPool)
 	case options.ClientCount < 0 || options.ClientCount > maxClientCount:
 		return fmt.Errorf("--clients=%d must be from 1 to %d, or 0 for the default", options.ClientCount, maxClientCount)
+	case options.ReadProxyCount < 0 || options.ReadProxyCount > maxClientCount:
+		return fmt.Errorf("--read-proxies=%d must be from 0 to %d", options.ReadProxyCount, maxClientCount)
 	case options.ClientCount > 0 && options.Driver == DriverHTTP:
 		return fmt.Errorf("--clients=%d does not apply to --driver=%s, which shares no connection between calls in progress", options.ClientCount, DriverHTTP)
 	}
