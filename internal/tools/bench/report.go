@@ -157,6 +157,7 @@ type CostReport struct {
 	Elections          float64 `json:"elections"`
 	PeakMemory         float64 `json:"peak_memory_mib"`
 	PeakNodeMemory     float64 `json:"peak_node_memory_mib"`
+	PeakNodeCores      float64 `json:"peak_node_cores"`
 	// ProxyCPUMicroseconds is not a part of CPUMicroseconds. It includes POST /v1/ids.
 	ProxyCPUMicroseconds float64 `json:"proxy_cpu_us_per_answer,omitempty"`
 }
@@ -179,6 +180,7 @@ type SecondReport struct {
 	RefusalCount int64            `json:"refused"`
 	Failures     map[string]int64 `json:"failed_tries,omitempty"`
 	CPUCores     float64          `json:"cpu_cores"`
+	MaxNodeCores float64          `json:"max_node_cores"`
 	Transfers    float64          `json:"transfers"`
 	Memory       float64          `json:"memory_mib"`
 }
@@ -285,6 +287,7 @@ func (report *Report) addSeconds(record *Record) {
 		if index < len(record.Usage) {
 			usage := &record.Usage[index]
 			added.CPUCores, added.Transfers, added.Memory = usage.Counters[counterCPUSeconds], usage.Counters[counterTransfers], usage.MemoryBytes/mebibyte
+			added.MaxNodeCores = usage.MaxCores
 		}
 		report.Seconds = append(report.Seconds, added)
 		report.AnswerCount += second.AnswerCount
@@ -302,7 +305,7 @@ func (report *Report) addCost(series []Usage) {
 		RebalanceMessages: getPerResponse(counterRebalanceMessages), Transfers: getPerResponse(counterTransfers), Fsyncs: getPerResponse(counterFsyncs),
 		DiskBytes:          getPerResponse(counterDiskBytes),
 		TransfersPerSecond: divideOrZero(total.Counters[counterTransfers], float64(len(series))),
-		Elections:          total.Counters[counterElections], PeakNodeMemory: total.MaxMemoryBytes / mebibyte,
+		Elections:          total.Counters[counterElections], PeakNodeMemory: total.MaxMemoryBytes / mebibyte, PeakNodeCores: total.MaxCores,
 	}
 	for _, usage := range series {
 		report.Cost.PeakMemory = max(report.Cost.PeakMemory, usage.MemoryBytes/mebibyte)

@@ -29,8 +29,8 @@ func (report *Report) WriteSummary(output io.Writer) error {
 		}
 	}
 	cost := &report.Cost
-	fmt.Fprintf(&line, " elections=%.0f peer_messages=%.2f rebalance_messages=%.2f cpu_us=%.0f fsyncs=%.2f disk_bytes=%.0f audit_ms=%v generator_lag_p99=%v",
-		cost.Elections, cost.PeerMessages, cost.RebalanceMessages, cost.CPUMicroseconds, cost.Fsyncs, cost.DiskBytes, report.Audit.Duration, report.GeneratorLag.P99)
+	fmt.Fprintf(&line, " elections=%.0f peer_messages=%.2f rebalance_messages=%.2f cpu_us=%.0f peak_node_cores=%.2f peak_node_mib=%.0f fsyncs=%.2f disk_bytes=%.0f audit_ms=%v generator_lag_p99=%v",
+		cost.Elections, cost.PeerMessages, cost.RebalanceMessages, cost.CPUMicroseconds, cost.PeakNodeCores, cost.PeakNodeMemory, cost.Fsyncs, cost.DiskBytes, report.Audit.Duration, report.GeneratorLag.P99)
 	if cost.ProxyCPUMicroseconds > 0 {
 		fmt.Fprintf(&line, " proxy_cpu_us=%.0f", cost.ProxyCPUMicroseconds)
 	}

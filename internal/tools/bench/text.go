@@ -120,8 +120,8 @@ func (report *Report) writeCost(output io.Writer) {
 	if cost.ProxyCPUMicroseconds > 0 {
 		fmt.Fprintf(output, "Proxies: %.1f µs of CPU per answer, ids included\n", cost.ProxyCPUMicroseconds)
 	}
-	fmt.Fprintf(output, "Cluster: %.0f transfers/s, %.0f elections, peak memory %.0f MiB in all and %.0f MiB on one node\n",
-		cost.TransfersPerSecond, cost.Elections, cost.PeakMemory, cost.PeakNodeMemory)
+	fmt.Fprintf(output, "Cluster: %.0f transfers/s, %.0f elections, peak memory %.0f MiB in all and %.0f MiB on one node; the busiest used %.2f cores\n",
+		cost.TransfersPerSecond, cost.Elections, cost.PeakMemory, cost.PeakNodeMemory, cost.PeakNodeCores)
 	for index, stream := range report.Streams {
 		fmt.Fprintf(output, "Stream %d: %d seats granted; meanwhile %.3f rebalance messages and %.3f peer messages per seat\n",
 			index, stream.GrantedUnits, stream.RebalanceMessagesPerSeat, stream.PeerMessagesPerSeat)

@@ -34,6 +34,8 @@ type Usage struct {
 	Counters [counterCount]float64
 	// MemoryBytes is the sum, and MaxMemoryBytes the largest, of the nodes' resident memory.
 	MemoryBytes, MaxMemoryBytes float64
+	// MaxCores is the CPU usage of the busiest node.
+	MaxCores float64
 }
 
 func (usage *Usage) add(other *Usage) {
@@ -42,6 +44,7 @@ func (usage *Usage) add(other *Usage) {
 	}
 	usage.MemoryBytes += other.MemoryBytes
 	usage.MaxMemoryBytes = max(usage.MaxMemoryBytes, other.MaxMemoryBytes)
+	usage.MaxCores = max(usage.MaxCores, other.MaxCores)
 }
 
 // addUsage adds the usage of one second to a series.
@@ -80,17 +83,20 @@ func (run *Run) monitorUsage(ctx context.Context) (series []Usage) {
 		offset := -startDelay * time.Duration(index) / time.Duration(len(addresses)) / 2
 		group.Go(func() {
 			var previous *scrape
+			var previousAt time.Time
 			for second := -1; run.sleepUntil(ctx, time.Duration(second+1)*time.Second+offset); second++ {
 				current, err := client.scrapeNode(ctx, address)
 				if err != nil {
 					continue
 				}
 				if previous != nil {
+					usage := current.subtract(*previous)
+					usage.MaxCores = usage.Counters[counterCPUSeconds] / max(time.Since(previousAt).Seconds(), 1) // A scrape may have failed.
 					mutex.Lock()
-					series = addUsage(series, second, new(current.subtract(*previous)))
+					series = addUsage(series, second, &usage)
 					mutex.Unlock()
 				}
-				previous = &current
+				previous, previousAt = &current, time.Now()
 			}
 		})
 	}

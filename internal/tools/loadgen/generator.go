@@ -45,7 +45,9 @@ type Generator struct {
 	config Config
 	driver driver
 	reader poolReader
-	cuts   workload.Cuts
+	// proxies is nil unless it is the driver or the reader.
+	proxies *proxyDriver
+	cuts    workload.Cuts
 	// ctx ends when the traffic stops. Requests that are pending then count as having no response.
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -123,7 +125,12 @@ func (generator *Generator) openDrivers(siteRates []float64) (err error) {
 	case DriverClient:
 		generator.driver, err = newClientDriver(generator.ctx, config, siteRates)
 	case DriverProxy:
-		generator.driver, err = newProxyDriver(generator.ctx, config, siteRates)
+		for site, rate := range readRates {
+			siteRates[site] += rate
+		}
+		generator.proxies, err = newProxyDriver(generator.ctx, config, siteRates)
+		generator.driver, generator.reader = generator.proxies, generator.proxies
+		return err
 	default:
 		err = config.Validate()
 	}
@@ -131,7 +138,8 @@ func (generator *Generator) openDrivers(siteRates []float64) (err error) {
 		return err
 	}
 	if config.ClientCount = config.ReadProxyCount; config.ClientCount > 0 {
-		generator.reader, err = newProxyDriver(generator.ctx, config, readRates)
+		generator.proxies, err = newProxyDriver(generator.ctx, config, readRates)
+		generator.reader = generator.proxies
 		return err
 	}
 	// The Go client would send the same plain requests, at several times the cost.
@@ -197,10 +205,8 @@ func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
 	close(generator.idleWorkers)
 	generator.tries.Wait()
 	generator.measurements.Reads = generator.finishReads()
-	for _, sender := range []any{generator.driver, generator.reader} {
-		if proxies, isProxy := sender.(*proxyDriver); isProxy {
-			generator.measurements.ProxyCPUTime += proxies.waitForExits()
-		}
+	if generator.proxies != nil {
+		generator.measurements.ProxyCPUTime = generator.proxies.waitForExits()
 	}
 	return &generator.measurements
 }

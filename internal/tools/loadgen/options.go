@@ -70,6 +70,8 @@ func (options *Options) Validate() error {
 		return fmt.Errorf("--clients=%d must be from 1 to %d, or 0 for the default", options.ClientCount, maxClientCount)
 	case options.ReadProxyCount < 0 || options.ReadProxyCount > maxClientCount:
 		return fmt.Errorf("--read-proxies=%d must be from 0 to %d", options.ReadProxyCount, maxClientCount)
+	case options.ReadProxyCount > 0 && options.Driver == DriverProxy:
+		return fmt.Errorf("--read-proxies=%d does not apply to --driver=%s, whose proxies serve the reads", options.ReadProxyCount, DriverProxy)
 	case options.ClientCount > 0 && options.Driver == DriverHTTP:
 		return fmt.Errorf("--clients=%d does not apply to --driver=%s, which shares no connection between calls in progress", options.ClientCount, DriverHTTP)
 	}
