@@ -15,7 +15,7 @@ set -euo pipefail
 
 : "${ESCROWD:=bin/escrowd}" "${ESCROWD_SERVER:=$ESCROWD}" "${PATHFLOOR:=bin/pathfloor}"
 : "${DATA_DIRECTORY:=/var/tmp/escrowd-trial}" "${OUTPUT_DIRECTORY:=trial-output}"
-: "${SCALE:=1}" "${PARTS_PER_HOST:=1}" "${NODES_PER_HOST:=1}" "${ROUTING:=adaptive}" "${FLOOR_CLIENT_COUNT:=42}"
+: "${SCALE:=1}" "${PARTS_PER_HOST:=1}" "${NODES_PER_HOST:=1}" "${ROUTING:=adaptive}" "${FLOOR_CLIENT_COUNT:=42}" "${FLOOR_PORT:=7300}"
 # FAULT is KILL or STOP, which one server of the hot site gets from 8 s into the traffic to its end, or the seconds
 # for which one server in ten stops after every 100 ms.
 : "${FAULT:=}"
@@ -41,17 +41,8 @@ if [[ $1 == duration ]]; then
 fi
 action=$1 hosts_file=$2
 shift 2
-mapfile -t sites < <(awk '!seen[$2]++ { print $2 }' "$hosts_file")
-
-# Prints the hosts of site $1 that have role $2.
-list_hosts() { awk -v site="$1" -v role="$2" '$2 == site && $3 == role { print $1 }' "$hosts_file"; }
-
-# Prints the seconds that remain until $1 seconds after START_TIME, and at least a millisecond.
-get_remaining_seconds() {
-  awk -v end=$((start_time + $1)) -v now="$EPOCHREALTIME" 'BEGIN { print (end - now > 0.001 ? end - now : 0.001) }'
-}
-
-sleep_until() { sleep "$(get_remaining_seconds "$1")"; }
+# shellcheck source=benchmarks/hosts.sh
+source "$(dirname "$0")/hosts.sh"
 
 run_until() { timeout -s KILL "$(get_remaining_seconds "$1")" "${@:2}"; }
 
@@ -87,7 +78,7 @@ serve_nodes() {
     env "${environment[@]}" "$ESCROWD_SERVER" serve --config "$config" --node "$node" --data-dir "$data_directory/$node" \
       --watermark-dir "$watermark_directory" 2>>"$OUTPUT_DIRECTORY/nodes.log" &
     pids+=($!)
-  done < <(awk -F "'" -v host="$host" '/^name/ { name = $2 } /^host/ && $2 == host { print name }' "$config")
+  done < <(list_nodes "$1")
   inject_fault "${pids[@]}" &
   {
     sleep_until "$stop_offset"
@@ -106,9 +97,7 @@ run_step() {
 
 # Runs the steps that one load host does for all, up to the end of the traffic.
 prepare_cluster() {
-  local address remote_flags
-  address=$(awk -F "'" '/^client_address/ { print $2; exit }' "$1/cluster.toml")
-  remote_flags=(--url "https://$address" --ca-file "$1/credentials/ca.pem" --token-file "$1/private/admin.token" --timeout 10m)
+  set_remote_flags "$1"
   sleep 3
   if $BOOTSTRAP; then run_step bootstrap "$TRAFFIC_OFFSET" "$ESCROWD_SERVER" cluster bootstrap "${remote_flags[@]}"; fi
   run_step setup "$TRAFFIC_OFFSET" "$ESCROWD" bench setup "${run_flags[@]}"
@@ -142,7 +131,7 @@ run_floor() {
   local addresses node_index client_count=$(((FLOOR_CLIENT_COUNT + host_count - 1) / host_count))
   [[ $site == "${sites[0]}" ]] || return 0
   addresses=$(for ((node_index = 0; node_index < NODES_PER_HOST; node_index++)); do
-    list_hosts "$site" server | sed "s/\$/:$((7300 + node_index))/"
+    list_hosts "$site" server | sed "s/\$/:$((FLOOR_PORT + node_index))/"
   done | paste -sd ,)
   if [[ $role == load ]]; then
     run_until 16 "$PATHFLOOR" load -addresses "$addresses" -routing "$ROUTING" -rate $(($1 / host_count)) -clients "$client_count" \
@@ -160,11 +149,9 @@ if [[ $action == init ]]; then
   init_cluster "$@"
   exit
 fi
-host=$1 start_time=$2
+select_host "$1"
+start_time=$2
 shift 2
-read -r site role < <(awk -v host="$host" '$1 == host { print $2, $3 }' "$hosts_file")
-host_count=$(list_hosts "$site" "$role" | wc -l)
-host_index=$(($(list_hosts "$site" "$role" | grep -nxF "$host" | cut -d : -f 1) - 1))
 mkdir -p "$DATA_DIRECTORY" "$OUTPUT_DIRECTORY"
 data_directory=$(mktemp -d -p "$DATA_DIRECTORY")
 watermark_directory=$(mktemp -d -p /dev/shm)

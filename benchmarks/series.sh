@@ -30,12 +30,10 @@ report_trial() {
   local prefix=${arguments[0]}/$1 merge=("${ESCROWD_MERGE:-bin/escrowd}" bench merge) records
   mkdir -p "${arguments[0]}"
   mapfile -t records < <(find "${arguments[@]:1}" -path "*/$1/*.record")
-  "${merge[@]}" "${records[@]}" &>"$prefix.txt" &
-  "${merge[@]}" "${records[@]}" --json >"$prefix.json" 2>/dev/null &
   printf 'trial=%s ' "$1"
   # After a failed setup, the checks report the pools that were never created as lost.
   find "${arguments[@]:1}" -path "*/$1/steps.log" -exec awk '/^step=(bootstrap|setup) / && $4 != "exit_code=0" { printf "failed_%s ", $1 }' {} +
-  "${merge[@]}" "${records[@]}" --summary 2>&1
+  "${merge[@]}" "${records[@]}" --summary --report-files "$prefix" 2>&1
 }
 
 # A failed trial does not stop the series, since the other hosts continue with the schedule.
@@ -51,5 +49,4 @@ trial() {
 
 # shellcheck source=/dev/null
 source "$series_file"
-wait
 ((exit_code == 0))

@@ -210,8 +210,8 @@ func (values *benchFlags) loadRun(command *cobra.Command, workloadPath string) (
 
 // reportFlags selects the outputs of a report.
 type reportFlags struct {
-	isJSON, isSummary bool
-	plotPath          string
+	isJSON, isSummary    bool
+	plotPath, filePrefix string
 }
 
 func (values *reportFlags) addFlags(command *cobra.Command) {
@@ -219,12 +219,19 @@ func (values *reportFlags) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&values.isSummary, "summary", false, "print the main figures as one line")
 	command.MarkFlagsMutuallyExclusive("json", "summary")
 	command.Flags().StringVar(&values.plotPath, "plot", "", "write an SVG plot of waits over time to this file")
+	command.Flags().StringVar(&values.filePrefix, "report-files", "", "also write the report to this path plus .txt, and plus .json")
 }
 
 func (values *reportFlags) writeReport(command *cobra.Command, report *bench.Report) error {
+	writeJSON := func(output io.Writer) error { return json.NewEncoder(output).Encode(report) }
+	if values.filePrefix != "" {
+		if err := errors.Join(bench.WriteFile(values.filePrefix+".txt", report.WriteText), bench.WriteFile(values.filePrefix+".json", writeJSON)); err != nil {
+			return err
+		}
+	}
 	write := report.WriteText
 	if values.isJSON {
-		write = func(output io.Writer) error { return json.NewEncoder(output).Encode(report) }
+		write = writeJSON
 	} else if values.isSummary {
 		write = report.WriteSummary
 	}
