@@ -7,26 +7,25 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	workloadfile "github.com/escrowd/escrowd/internal/tools/workload"
 )
 
 var (
-	recordScale      = flag.Float64("record-scale", 0.025, "fraction of the rate and the shows of BenchmarkRecordBurst")
+	recordShowStride = flag.Uint("record-stride", 40, "BenchmarkRecordBurst simulates one show in this many")
+	recordFirstShow  = flag.Uint("record-first", 19, "first show of BenchmarkRecordBurst")
 	recordShardCount = flag.Int("record-shards", 40, "shards per site of BenchmarkRecordBurst")
 )
 
-// BenchmarkRecordBurst logs the figures of journal/record-on-sale.md. Work takes no time, so they show the protocol's share of the waits.
+// BenchmarkRecordBurst logs the figures of journal/record-on-sale.md. It replays a sample of the shows, each with its full traffic.
+// Work takes no time, so the waits are those of the protocol alone.
 func BenchmarkRecordBurst(b *testing.B) {
 	for _, hasPoolIDs := range []bool{true, false} {
 		b.Run(fmt.Sprint("poolIDs=", hasPoolIDs), func(b *testing.B) {
 			loaded := loadWorkload(b, "record-burst")
-			if err := loaded.ScaleLoad(*recordScale); err != nil {
-				b.Fatal(err)
-			}
+			showPoolCount := uint(len(loaded.ListLimits()) / loaded.ShowCount)
 			options := replayOptions{shardsPerSite: *recordShardCount, duration: loaded.Duration.GetDuration(), hasHashedIDs: true, hasPoolIDs: hasPoolIDs}
+			options.isPoolIncluded = func(index uint32) bool { return uint(index)/showPoolCount%*recordShowStride == *recordFirstShow }
 			result := replayWorkload(b, loaded, options)
-			b.Logf("messages=%.2f fsyncs=%.2f salesPercent=%.2f", result.messages, result.fsyncs, getSalesPercent(loaded, result))
+			b.Logf("messages=%.2f fsyncs=%.2f salesPercent=%.2f", result.messages, result.fsyncs, 100*float64(result.confirmedUnits)/float64(result.idealUnits))
 			for _, class := range slices.Sorted(maps.Keys(result.calls)) {
 				getQuantile := func(quantile float64) time.Duration {
 					return getWaitQuantile(result.calls[class], quantile).Round(100 * time.Microsecond)
@@ -35,14 +34,4 @@ func BenchmarkRecordBurst(b *testing.B) {
 			}
 		})
 	}
-}
-
-// getSalesPercent requires that every attempt is a hold, and that none is released.
-func getSalesPercent(loaded *workloadfile.Workload, result replayResult) float64 {
-	plan := loaded.MakePlan(workloadfile.Whole)
-	var idealUnits int64
-	for _, pool := range plan.Pools {
-		idealUnits += pool.Sold
-	}
-	return 100 * float64(result.confirmedUnits) / float64(idealUnits)
 }
