@@ -66,6 +66,11 @@ type Generator struct {
 		cartCalls []indexedCall
 	}
 
+	endedTries [16]struct {
+		sync.Mutex
+		tries, spare []endedTry
+	}
+
 	mutex        sync.Mutex
 	measurements Measurements
 	schedule     deadline.Queue[*request]
@@ -177,6 +182,7 @@ func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
 			now, attempts = deadline.Never-1, attempts[:nextIndex]
 		}
 		generator.mutex.Lock()
+		generator.collectEndedTries()
 		for ; nextIndex < len(attempts) && attempts[nextIndex].Arrival <= now; nextIndex++ {
 			due = append(due, generator.admitAttempt(nextIndex))
 		}

@@ -43,7 +43,7 @@ func (reads *ReadMeasurements) merge(other *ReadMeasurements) {
 	reads.UnexpectedCount += other.UnexpectedCount
 }
 
-// poolReads has its own mutex, so that reads do not delay the recording of attempts.
+// poolReads has its own mutexes, so that reads do not delay the recording of attempts.
 type poolReads struct {
 	// siteRates holds the reads per second while every stream runs.
 	siteRates  []float64
@@ -56,9 +56,12 @@ type poolReads struct {
 	pendingCount atomic.Int64
 	running      sync.WaitGroup
 
-	mutex        sync.Mutex
-	measurements ReadMeasurements
-	statuses     []history.Status
+	// results is striped, so that the readers form no convoy.
+	results [16]struct {
+		sync.Mutex
+		measurements ReadMeasurements
+		statuses     []history.Status
+	}
 }
 
 func (reads *poolReads) planReads(config *Config) {
@@ -130,35 +133,43 @@ func (generator *Generator) runReader(queue <-chan workload.Attempt, nodeIndex i
 func (generator *Generator) recordRead(read *workload.Attempt, start time.Duration, pool *client.Pool, status int) {
 	reads, name, end := &generator.reads, generator.config.Target.FormatPoolName(read.Pool), generator.GetElapsed()
 	defer reads.pendingCount.Add(-1)
-	reads.mutex.Lock()
-	defer reads.mutex.Unlock()
+	results := &reads.results[(read.Sequence/reads.checkInterval)%uint64(len(reads.results))]
+	results.Lock()
+	defer results.Unlock()
 	wait := end - read.Arrival
 	switch {
 	case status == 0 || status == http.StatusServiceUnavailable:
 		wait = InfiniteWait
 	case status != http.StatusOK || pool.Name != name:
-		reads.measurements.UnexpectedCount++
+		results.measurements.UnexpectedCount++
 	case !pool.Complete:
-		reads.measurements.IncompleteCount++
+		results.measurements.IncompleteCount++
 	case read.Sequence%reads.checkInterval == 0:
-		reads.statuses = append(reads.statuses, history.Status{
+		results.statuses = append(results.statuses, history.Status{
 			Start: start, End: end, Pool: read.Pool,
 			Limit: pool.Limit, Allocated: pool.Allocated, UnverifiedExcess: pool.UnverifiedExcess, Available: pool.Available,
 		})
 	}
-	reads.measurements.Waits.Record(wait)
+	results.measurements.Waits.Record(wait)
 }
 
 // finishReads follows the end of generator.ctx. The reads that are still queued have no response.
-func (generator *Generator) finishReads() ReadMeasurements {
+func (generator *Generator) finishReads() (total ReadMeasurements) {
 	generator.reads.running.Wait()
-	generator.reads.measurements.Waits.UnansweredCount += generator.reads.pendingCount.Load()
-	return generator.reads.measurements
+	total.Waits.UnansweredCount = generator.reads.pendingCount.Load()
+	for index := range generator.reads.results {
+		total.merge(&generator.reads.results[index].measurements)
+	}
+	return total
 }
 
 // RangeStatuses yields the complete responses that are kept for the checker. No read may be in progress.
 func (generator *Generator) RangeStatuses() iter.Seq[history.Status] {
-	return slices.Values(generator.reads.statuses)
+	var statuses []history.Status
+	for index := range generator.reads.results {
+		statuses = append(statuses, generator.reads.results[index].statuses...)
+	}
+	return slices.Values(statuses)
 }
 
 // poolReader returns the HTTP status of a read of a pool, or 0 without a response.

@@ -109,24 +109,54 @@ func (generator *Generator) runTry(request *request) {
 	isStopped := generator.ctx.Err() != nil
 	isFinished, needsQueue := generator.endTry(request, tryIndex, reason, isStopped)
 
-	generator.mutex.Lock()
-	defer generator.mutex.Unlock()
-	if tryIndex == 0 {
-		generator.measurements.Lag.Record(startedAt - request.scheduledAt)
+	queue := &generator.endedTries[request.attemptIndex%len(generator.endedTries)]
+	queue.Lock()
+	defer queue.Unlock()
+	queue.tries = append(queue.tries, endedTry{request, call, reason, startedAt, tryIndex == 0, isStopped, isFinished, needsQueue})
+}
+
+// endedTry is what a try leaves for the dispatcher. Thousands of tries that took Generator.mutex themselves would form a
+// convoy, in which the dispatcher waits too.
+type endedTry struct {
+	request                                    *request
+	call                                       history.Call
+	reason                                     string
+	startedAt                                  time.Duration
+	isFirst, isStopped, isFinished, needsQueue bool
+}
+
+// collectEndedTries measures the tries that have ended since the last call. The caller holds generator.mutex.
+func (generator *Generator) collectEndedTries() {
+	for index := range generator.endedTries {
+		queue := &generator.endedTries[index]
+		queue.Lock()
+		tries := queue.tries
+		queue.tries, queue.spare = queue.spare[:0], tries
+		queue.Unlock()
+		for index := range tries {
+			generator.measureTry(&tries[index])
+		}
 	}
-	request.wasUnavailable = request.wasUnavailable || call.Result == history.ResultUnavailable
-	if reason != "" && !isStopped && (reason != reasonNotSent || !request.wasQueued) {
-		generator.measurements.getSecond(call.End).addFailures(reason, 1)
+}
+
+func (generator *Generator) measureTry(ended *endedTry) {
+	request, reason := ended.request, ended.reason
+	if ended.isFirst {
+		generator.measurements.Lag.Record(ended.startedAt - request.scheduledAt)
 	}
-	if needsQueue {
+	request.wasUnavailable = request.wasUnavailable || ended.call.Result == history.ResultUnavailable
+	if reason != "" && !ended.isStopped && (reason != reasonNotSent || !request.wasQueued) {
+		generator.measurements.getSecond(ended.call.End).addFailures(reason, 1)
+	}
+	if ended.needsQueue {
 		request.wasQueued = true
 		generator.backlogs[request.site] = append(generator.backlogs[request.site], request)
-	} else if isStopped || reason != reasonNotSent && reason != reasonNoResponse {
+	} else if ended.isStopped || reason != reasonNotSent && reason != reasonNoResponse {
 		// One request takes over the connection, and one more probes for further room.
 		generator.resumeBacklog(request.site, 2)
 	}
-	if isFinished {
-		generator.finishRequest(request, &call)
+	if ended.isFinished {
+		generator.finishRequest(request, &ended.call)
 	}
 }
 
@@ -163,7 +193,7 @@ func (generator *Generator) resumeBacklog(site uint8, count int) {
 	for ; count > 0 && len(backlog) > 0; backlog = backlog[1:] {
 		if !backlog[0].isDone.Load() {
 			count--
-			go generator.runTry(backlog[0])
+			generator.dispatchRequest(backlog[0])
 		}
 	}
 	generator.backlogs[site] = backlog
