@@ -1,0 +1,68 @@
+# The record on-sale
+
+The brief's peak had 400 large pools, ids from the client and no reads. The new target is 1,000,000 holds and as many reads a second on 200 two-core
+nodes, over 130,000 pools that sell out. Its workloads were written and committed before any run, and before their author read the rebalancing code.
+
+## What the target left open
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| A show's 325 pools | A floor of 10,000; 322 sections of 250, 150 or 67; add-ons of 10,000 and 5,000 | 60,000 seats a show, 24 million in all |
+| Which pool and show | By limit, with a skew of 0.2; shows by a skew of 0.8 | The floor gets a third. 56,009 pools reach 80% |
+| "One show at a time" | The 40 least popular shows in turn, 0.75 s each, always from the first site | That site then has 52% of all traffic |
+| Holds in the 30 s burst | 10 s, confirmed after 1 to 8 s | With 10 minutes, no confirm or expiry would fall in the run |
+| "Pools under 80% allocated" | Those that stay so, and for a cart all its pools | The report also has the attempts whose pools are under 80% at their arrival |
+| Fewer nodes | Fewer shows, with the same limits | Smaller limits would make every section a last-seat problem |
+
+Of the burst's 30.0 million attempts, the ideal counter grants 9.5 million, and 2.6 million are on ordinary pools. The generator also reads every expired hold once.
+
+## The tools broke first
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| At 25,000 reads/s the generator stood still for 60 s | A goroutine and a `net/http` call for each read, up to 50,000 at once | A fixed number of connections per node |
+| At 75,000 attempts/s it used 20 cores and never finished, in three of four runs on an idle machine | Probably a convoy: up to 100,000 tries took the dispatcher's mutex | Tries leave their results in 16 queues, which the dispatcher drains |
+| A fifth of its CPU time went to growing stacks | A new goroutine for each request | Idle goroutines are reused |
+| Each part drew every part's reads, twice | 1.8 billion draws in the 30-minute run | Each part is a Poisson process of its own |
+| The checker kept every status | Rounding to 50 ms merges few with 130,000 pools | It keeps an even sample of a million, with exact times |
+| The merge sorted every pool again for each part | | It sorts once. 48 synthetic records of the burst take 270 MB, 41 s and 7 GB |
+
+These changes were not measured one by one.
+
+## The simulator
+
+Work takes no time here, so these are the protocol's waits, in ms. A confirm, with a p99 of 8, is the floor. One run each, without reads or faults.
+The first three rows scale the workload down. The others take every 40th or 100th show of the full one, as `BenchmarkRecordBurst` does now.
+
+| Shows; shards per site; ids | Ordinary p99 | With seats, p99 | `sold_out` p99 | Sales, % | Messages per response |
+| --- | --- | --- | --- | --- | --- |
+| 10; 3; computed | 9.8 | 164 | 161 | 99.95 | 3.1 |
+| 10; 40; computed | 12.1 | 172 | 162 | 99.63 | 3.6 |
+| 4; 40; plain | 75 | 219 | 218 | 99.72 | 9.0 |
+| Every 40th, one of them hot; 3; computed | 8.9 | 189 | 171 | 99.30 | 2.3 |
+| Every 100th, none hot; 3; computed | 8.1 | 162 | 195 | 99.95 | 3.7 |
+
+The ordinary p99 is near a step: 0.1 to 1% of those attempts wait for another site, and a run with five shows had 42. The sales of 99.30% are unexplained.
+
+## Where the work is
+
+A response of the last row costs 6.1 advances of a pool and 3.3 row writes. Between sites it costs 0.81 demands, 0.65 transfer messages, 0.47 lease requests,
+0.88 leases, 0.21 acknowledgements and 0.18 placement messages. A section gets one or two attempts a second in each site, so few attempts share a lease or a transfer.
+The profile of a real node is flat, and mostly cache misses: 27% advances pools, 21% is system calls, and 11% applies committed rows.
+
+| Tried in the simulator, and not kept | Messages per response | Cost |
+| --- | --- | --- |
+| Nothing | 3.66 | |
+| No prefetch by a site that would keep under 8 units | 3.50 | p90 with seats from 30 to 40 ms |
+| No prefetch in pools of under 320 units | 3.45 | The same |
+| No placement rounds in those pools | 3.54 | None seen without cuts |
+
+Saving the list of lease holders lazily would remove at most 8% of the row writes. It was not built.
+
+## Questions that only separate machines can answer
+
+1. **The p99 over the floor.** Here 15 nodes share one disk, one 32 MB cache and the generator's cores, and the work is mostly cache misses.
+2. **Whether the hot site keeps up.** On 15 nodes a show is hot for 10 s. On 200 it gets 400,000 attempts/s, sells out in 54 ms, and its floor's ids name six shards.
+3. **The cost of 40 shards per site.** A cart's add-on is then nearly always at another broker, and batches are smaller. The simulator needed ten times the fsyncs, at a 40th of the load.
+4. **Whether the read tables keep up** with 130,000 changing pools and 200 followers, and what a million TLS requests a second cost on a real network.
+5. **The p99.9 under failures.** One node of 15 is a third of its site. One of 200 is a 40th.
