@@ -156,9 +156,6 @@ func (shop *shop) waitForBalancedAudits() map[string]poolTotals {
 
 func (shop *shop) sumFeeds() map[string]poolTotals {
 	pools, isHeld := map[string]poolTotals{}, map[string]bool{}
-	for pool, limit := range createdLimits {
-		pools[pool] = poolTotals{limit: limit}
-	}
 	for _, site := range shop.manifest.Sites {
 		for cursor, isAtEnd := "", false; !isAtEnd; {
 			var page api.EventPage
@@ -175,7 +172,7 @@ func (shop *shop) sumFeeds() map[string]poolTotals {
 func applyEvent(totals poolTotals, event *api.Event, isHeld map[string]bool) poolTotals {
 	units := -event.Quantity
 	switch event.Type {
-	case api.EventAdjusted:
+	case api.EventCreated, api.EventAdjusted:
 		totals.limit += event.Quantity
 		return totals
 	case api.EventConfirmed:

@@ -186,17 +186,21 @@ func (simulator *Simulator) resumeStateChecks() {
 	for _, name := range slices.Sorted(maps.Keys(simulator.committed.pools)) {
 		pool := simulator.committed.pools[name]
 		pool.totals = PoolTotals{}
-		var retiredUnits, retiredCount int64
+		var retiredUnits, retiredCount, countSum int64
 		for _, committed := range simulator.committed.shards {
 			if account := committed.ledger.GetPool(name); account != nil {
 				pool.overdraftSites |= account.GetRow().OverdraftSites
 				pool.totals.addCounters(new(account.GetCounters(true)), 1)
 				retiredUnits, retiredCount = retiredUnits+account.GetRow().RetiredUnits, retiredCount+account.GetRow().RetiredCount
+				countSum += account.GetCount()
 			}
 		}
 		pool.timeline = append(pool.timeline, sample{simulator.now, pool.totals.GetUnallocated()})
 		if len(pool.deletedAt) == 0 && (retiredUnits != 0 || retiredCount != 0) {
 			simulator.reportViolation("settled pool=%q has retiredUnits=%d and retiredCount=%d", name, retiredUnits, retiredCount)
+		}
+		if unallocated := pool.totals.GetUnallocated(); len(pool.deletedAt) == 0 && unallocated > -countSum { // See spec/sold-out.md.
+			simulator.reportViolation("settled pool=%q has countSum=%d, which would prove fewer than unallocated=%d units", name, countSum, unallocated)
 		}
 		pool.hasUnknownTotals = len(pool.deletedAt) > 0
 	}
