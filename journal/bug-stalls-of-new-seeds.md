@@ -18,7 +18,17 @@ disks, which is also what two lost disks look like, so it waited for a recovery 
 The cost: a voter that stops during `cluster bootstrap` delays its shards until it returns. It already did if it stopped before its response to the poll.
 The simulator's oracle follows both ways. It no longer expects a first election while a voter is down, and now expects an intact voter without entries to count.
 
-**Tests:** `internal/testing/sim/creation_test.go`.
+An independent review kept the rule: seed 4297 of `860b801b`, which lacks it, stalls in the same way. The wait at first lasted until a voter's first entry, so the
+failure of the first candidate could stop the two that had voted for it, and the oracle excused that. The wait and the excuse now end with the first term.
+
+**Tests:** `internal/testing/sim/creation_test.go`, and `spec/creation.pml`.
+
+Three failures were wrongly blamed on this rule, because it came just before them:
+
+| Failure | Cause |
+| --- | --- |
+| Two tests of `cluster recover` onto other nodes | The split of package `shard` was rebased over the site recovery, and its moved function still took the voters of the first incarnation. The default tests did not cover that. |
+| Seed 476: a request timed out beside unregistered shards | The failure detector counted any leader on its own node as reachable, so no fallback broker was chosen. A local leader that does not serve is now probed like a remote one. |
 
 ## Awaited transfers moved one tiny chunk at a time (30245, 24771, 30091)
 

@@ -29,9 +29,9 @@ func (s *State) listNodesMissingForCreation() []topology.NodeID {
 }
 
 // IsAwaitingInitialVoters delays the first election until every voter has synced its part in the creation. An empty
-// disk is then always a lost one, so a single loss leaves two logs.
+// disk is then always a lost one, so a single loss leaves two logs. A term shows that a candidate has ended this wait.
 func (s *State) IsAwaitingInitialVoters() bool {
-	return s.Phase == PhaseActive && s.Replica.GetLast().Index == 0 && len(s.ListUnjoinedVoters()) > 0 && !failpoint.IsEnabled("first_election_by_majority")
+	return s.Phase == PhaseActive && s.Replica.GetTerm() == 0 && len(s.ListUnjoinedVoters()) > 0 && !failpoint.IsEnabled("first_election_by_majority")
 }
 
 // ListUnjoinedVoters returns the other voters that are not in JoinedVoters.

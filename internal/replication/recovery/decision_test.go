@@ -33,6 +33,7 @@ type testReplica struct {
 }
 
 func (r *testReplica) GetLast() group.Position                    { return r.disk.Last }
+func (r *testReplica) GetTerm() uint64                            { return r.disk.Term }
 func (r *testReplica) GetLeader() group.MemberID                  { return 0 }
 func (r *testReplica) GetEvidence() Evidence                      { return Evidence{}.WithPoint(r.Committed) }
 func (r *testReplica) GetAppliedMembership() group.Membership     { return r.Newest }
@@ -110,6 +111,19 @@ func TestRunThatBeganDuringTheRoundRepeatsIt(t *testing.T) {
 	r.PriorRuns = r.Runs[:1]
 	if actual := r.Decide(); actual != OutcomePollAgain {
 		t.Errorf("outcome=%d, expected %d", actual, OutcomePollAgain)
+	}
+}
+
+func TestOnlyTheFirstTermWaitsForInitialVoters(t *testing.T) {
+	for _, test := range []struct {
+		term         uint64
+		joinedVoters []group.MemberID
+		expected     bool
+	}{{0, []group.MemberID{2}, true}, {0, []group.MemberID{2, 3}, false}, {1, nil, false}} {
+		r := newTestReplica(voters{{Term: test.term, HasJoinedCreation: true}}, "---", 0)
+		if r.Phase, r.JoinedVoters = PhaseActive, test.joinedVoters; r.IsAwaitingInitialVoters() != test.expected {
+			t.Errorf("term=%d joinedVoters=%v, expected isAwaiting=%v", test.term, test.joinedVoters, test.expected)
+		}
 	}
 }
 

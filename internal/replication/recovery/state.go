@@ -31,6 +31,7 @@ const (
 // Replica is what the decisions read of a replica and its node.
 type Replica interface {
 	GetLast() group.Position
+	GetTerm() uint64
 	// GetLeader returns 0 if there is none.
 	GetLeader() group.MemberID
 	GetEvidence() Evidence

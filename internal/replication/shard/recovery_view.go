@@ -12,6 +12,7 @@ import (
 type recoveryView struct{ *replica }
 
 func (v recoveryView) GetLast() group.Position                    { return v.raft.GetLast() }
+func (v recoveryView) GetTerm() uint64                            { return v.raft.GetTerm() }
 func (v recoveryView) GetLeader() group.MemberID                  { return v.raft.GetLeader() }
 func (v recoveryView) GetEvidence() recovery.Evidence             { return v.getEvidence() }
 func (v recoveryView) GetAppliedMembership() group.Membership     { return v.state.membership }

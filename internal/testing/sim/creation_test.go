@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/shard"
@@ -61,5 +62,21 @@ func TestFirstElectionWaitsForEveryInitialVoter(t *testing.T) {
 	scenario.require(!hasEntries(status) && strings.Contains(status.Problem, "to create the shard"), "expected a wait%s", scenario.describeReplicas(0))
 	scenario.Crash(running[1])
 	scenario.WipeDisk(running[1])
+	scenario.finish()
+}
+
+// After their restart, the other voters know only from its term that the first candidate has joined the creation.
+func TestVotersElectAnotherLeaderIfTheFirstCandidateFails(t *testing.T) {
+	t.Parallel()
+	scenario := &scenario{New(Config{Seed: 1, ShardCounts: []int{3}}), t}
+	scenario.runUntil(progressDelay, func() bool {
+		status, _ := scenario.nodes[1].findReplica(0)
+		return status.Term > 0
+	})
+	scenario.Crash(0)
+	scenario.RunFor(50 * time.Millisecond)
+	scenario.stopAndBackUp((*Simulator).Kill, initialVoters[1:])
+	scenario.startNodes(initialVoters[1:])
+	scenario.WaitForCommits("two proven voters run, and one has voted", 0)
 	scenario.finish()
 }

@@ -127,7 +127,7 @@ func (simulator *Simulator) waitForHungDiskDetection() (detectionTime time.Durat
 
 // checkVouching vouches for each shard whose running replicas are all intact. It must then commit if a majority of
 // its voters is available and has a log. So it must if any replica has accepted the vouch, unless a disk hangs unnoticed.
-// A vouch for a single log must be refused, since a voter that has never received an entry looks like a wiped one.
+// A vouch for a single log must be refused.
 func (simulator *Simulator) checkVouching() {
 	var expected []topology.ShardID
 	for _, id := range simulator.cluster.ListShards() {

@@ -74,8 +74,12 @@ func (simulator *Simulator) hasMajority(id topology.ShardID, isCounted func(*nod
 func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 	voters := slices.Concat(simulator.listVoterSets(id)...)
 	areAllAvailable := simulator.countNodes(voters, (*node).isAvailable) == len(voters)
-	if !areAllAvailable && simulator.countNodes(voters, func(node *node) bool { return node.isAvailable() && node.hasEntries(id) }) == 0 {
-		return false // The creation of a shard needs every voter.
+	hasTerm := func(node *node) bool {
+		status, _ := node.findReplica(id)
+		return node.isAvailable() && status.Term > 0
+	}
+	if !areAllAvailable && simulator.countNodes(voters, hasTerm) == 0 {
+		return false // The first campaign needs every voter.
 	}
 	hasRecovered := func(node *node) bool {
 		return node.isAvailable() && node.isProven(id) && node.replicas[id].recoveredStartCount == node.startCount
