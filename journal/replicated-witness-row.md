@@ -30,5 +30,5 @@ The last two follow directly from the proposal's rule for one site.
 - A single site needs its spares to store reports. So the records, their watermarks and the checked replacement all stay, and only the succession between remote witnesses (about 100 lines) goes.
 - A poll would have to find the registrar's current voters, and read a row from unapplied entries, since the commit index lags on disk. That is new code.
 
-So the specification does not get shorter. The row's one gain needs no row: a witness whose node has just recovered could fetch the records of the other witnesses in its site.
+So the rules do not get fewer. The row's one gain needs no row: a witness whose node has just recovered could fetch the records of the other witnesses in its site.
 That narrows the known loss without ending it, and is one more rule. It was not modelled.

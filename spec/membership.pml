@@ -3,6 +3,10 @@
  *
  * Properties: a term has at most one leader, and every later leader holds every committed entry.
  * A second group violates the latter with its first election. A paused replica takes no steps.
+ *
+ * A round is one step, except in correct_delayed_responses and correct_four_nodes, where one round at a time is in
+ * progress. There is one site, whose witnesses hear only what rule 8 requires. Empty and marked logs count, and
+ * watermarks need no witness, which only adds behaviors. Run ids are compared only in polls.
  */
 mtype = {
   correct_one_replacement,               /* ONE_REPLACEMENT */

@@ -1,6 +1,7 @@
 /*
  * Rule 16 of recovery.md for a shard without witnesses. Its three voters move to new machines, one at a time. The former
- * machines then start again, in any order and any number of times, with or without their watermarks.
+ * machines then start again, in any order and any number of times, with or without their watermarks. There are no
+ * logs, and a round is one step.
  *
  * Property: the former machines never end a poll.
  */

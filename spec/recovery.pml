@@ -4,7 +4,7 @@
  * Properties: a term has at most one leader, and every later leader holds every committed entry.
  * Vote requests, votes, appends and acknowledgements stay deliverable forever, also after their
  * sender has restarted. By symmetry, replica 0 is the one whose disk is wiped or rolled back.
- * Witnesses only add conditions, so they are left out.
+ * Every message and every fsync of a leader is a separate step. Witnesses only add conditions, so they are left out.
  */
 mtype = {
   correct_old_disk,                    /* OLD_DISK */

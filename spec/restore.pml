@@ -4,7 +4,7 @@
  * The shard has committed a prefix of a log of LOG_LENGTH entries, so a position is a length. Every
  * replica then restarts on any prefix of its log, with its watermark, a stale one, or none. A disk that
  * has lost writes may be marked, and so may any other. Each witness has recorded any committed position,
- * or none. The properties are in check_leader.
+ * or none. There is one term, and the search ends at the first election. The properties are in check_leader.
  */
 mtype = {
   correct,

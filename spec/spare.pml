@@ -3,7 +3,7 @@
  * Its directory is replaced by a copy or an empty one, in any order.
  *
  * A commit point is a term and a length. A vouch begins the second term, and may lose commits. The node's replicas of
- * other shards show a disk to be old if it was replaced without a reboot.
+ * other shards show a disk to be old if it was replaced without a reboot. Every write is synced at once.
  *
  * Properties: before a vouch, a response knows every commit that the node has acknowledged in this boot; a node that
  * knows its disk to be old confirms with no earlier record; and once an emptied directory has a report of the second

@@ -3,7 +3,7 @@
  *
  * A record is the number of its report. The node's own replicas make a disk newer without any report, and
  * their watermark shows a disk to be old. One of them can halt on any disk, since it may lag. The marks and
- * the WAL are synced separately.
+ * the WAL are synced separately. The witness never becomes a voter, and a succession is one step.
  *
  * Properties: the witness confirms with an earlier record than it has acknowledged only if a reboot had erased
  * every watermark that could show the restore; its response knows every record that it has acknowledged in this
