@@ -21,7 +21,7 @@ simulation must replay from its seed, but the library draws timeouts from `crypt
 | --- | --- |
 | Heartbeat every 100 ms | Each costs a wake-up, a send and a receive per partner. 50 ms would double an idle node's work. |
 | Timeout 350 ms | Two heartbeats can be lost and the third be 50 ms late. |
-| 80 ms per rank, 0 to 20 ms of jitter | Both followers last heard the leader at the same instant. Ranks separate them by more than an election's two fsyncs, where random timeouts sometimes would not. |
+| 80 ms per rank, and 0 to 20 ms of jitter unless a leader has just been heard | Both followers last heard the leader at the same instant. Ranks separate them by more than an election's two fsyncs, where random timeouts sometimes would not. |
 
 In the simulated site, with fsyncs and messages of up to 1 ms, the slowest of 30 crashes took 383 ms from
 the fault to the next acknowledged write, and none split the vote. Pauses gave the same figure.
@@ -82,6 +82,9 @@ response. Otherwise each attempt would block proposals until its 200 ms timeout.
   an idle or starved one keeps 350.
 - **A remote caller lost a round trip** to learning the new leader. It now sends copies to the shard's founding replicas, which hold them
   for 500 ms and execute them if elected. Probing began too late for this, because responses in flight restart its timer.
+- **The first campaign needs no jitter,** since both followers exclude the same leader from their ranks. With it, 2 of 100 seeds exceeded the test's 500 ms,
+  so any change of schedules could fail CI. Without it, the median and maximum of 100 seeds fell from 313 and 334 to 300 and 327 for the election,
+  from 337 and 378 to 323 and 352 for a local call, and from 450 and 505 to 443 and 487 from another site.
 - If the first-ranked follower has the shorter log, the other campaigns at once instead of 80 ms later.
 - **Wrong guess:** that shards would need to repeat their demands as soon as a broker changes. Their own units cover most of the gap.
 

@@ -64,7 +64,7 @@ func (r *replica) recordLeaderContact(leader group.MemberID) {
 	}
 	timeout := max(e.messageGap+overdueTimeout, e.stallTimeout)
 	e.lastLeader, e.campaignCount, e.lastContact, e.leaseDeadline = leader, 0, clock, clock+timeout-tickInterval
-	r.setElectionTimer(timeout)
+	e.deadline = clock + timeout + r.getRankDelay() // The followers of one leader agree on their ranks, so they need no jitter.
 }
 
 // resetElectionTimer waits for a full timeout.
@@ -106,8 +106,10 @@ func (r *replica) repeatVoteRequests() {
 
 func (r *replica) setElectionTimer(delay time.Duration) {
 	jitter := time.Duration(r.manager.config.Random.Int64N(int64(electionJitter)))
-	r.election.deadline = r.manager.clock + delay + time.Duration(r.getRank())*rankDelay + jitter
+	r.election.deadline = r.manager.clock + delay + r.getRankDelay() + jitter
 }
+
+func (r *replica) getRankDelay() time.Duration { return time.Duration(r.getRank()) * rankDelay }
 
 // getRank counts the voters, other than the last leader, that should lead in preference to this one.
 func (r *replica) getRank() (rank int) {
