@@ -44,3 +44,7 @@ On the last two links, heartbeats waited behind appends, which caused 3 and 16 e
 
 **Tests.** `TestSnapshotThatCommitsWaitForIsNotThrottled` and `TestBrieflyStoppedFollowerNeedsNoSnapshot` fail without their fixes. `TestLeaderDropsTheLogOfAFollowerThatStaysDown`
 checks the bound, and seed 24224 passes on today's code. `TestKnownBugCommitsWaitForALargeSnapshot` is expected to fail.
+
+**A new leader dropped that log before its first tick.** It learned of an unresponsive follower only at a tick, so the writes that had waited for the election
+pushed the follower's entries out of the cache. The test had passed by its timing: 10 of 30 other instants of the kill needed a snapshot. A leader now tracks
+every member from its election, after which none of the 30 did, and the test tries four.

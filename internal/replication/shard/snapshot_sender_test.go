@@ -93,7 +93,14 @@ func TestSnapshotThatCommitsWaitForIsNotThrottled(t *testing.T) {
 
 // A snapshot would take time in proportion to the shard's rows, however brief the restart was.
 func TestBrieflyStoppedFollowerNeedsNoSnapshot(t *testing.T) {
+	for delay := time.Duration(0); delay < tickInterval; delay += tickInterval / 4 { // The election falls anywhere between two ticks.
+		checkRestartWithoutSnapshot(t, delay)
+	}
+}
+
+func checkRestartWithoutSnapshot(t *testing.T, delay time.Duration) {
 	s := startTestSite(t, 3, 0)
+	s.runFor(delay)
 	stopped := s.nodes[2] // It follows shards 0 and 1, and leads shard 2.
 	stopped.kill()
 	s.runFor(time.Second)
@@ -105,7 +112,7 @@ func TestBrieflyStoppedFollowerNeedsNoSnapshot(t *testing.T) {
 	stopped.start()
 	s.requireSteadyState(5 * time.Second)
 	if count := stopped.manager.GetCounters().SnapshotsInstalled; count > 0 {
-		t.Errorf("snapshotCount=%d, expected 0", count)
+		t.Errorf("delay=%v: snapshotCount=%d, expected 0", delay, count)
 	}
 }
 

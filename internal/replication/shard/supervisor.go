@@ -75,6 +75,11 @@ type follower struct {
 func newSupervisor(r *replica) *supervisor {
 	last := r.raft.GetLast().Index
 	s := &supervisor{replica: r, followers: map[group.MemberID]*follower{}, previous: logIndexes{commit: last, last: last}}
+	for _, id := range r.state.membership.ListMembers() {
+		if id != r.id {
+			s.getFollower(id) // Until the first tick, compaction would otherwise ignore a follower that is down.
+		}
+	}
 	s.findPendingChange()
 	return s
 }
