@@ -15,6 +15,9 @@ A second look, by argument only, found that it moves the stall. Voter 1 may skip
 If 1 then dies and 2 returns with its proof, two intact voters wait, where today they serve. Letting 2 rejoin through the witnesses avoids that, but 1 must then read them after each
 reboot. That fails during a cut, and in a cluster of three nodes, and it lets one restored witness beside one restored voter lose data.
 
+A third option needs no new rule: demote the absent voter to a learner. It has the same cost, and a higher one. If 1 then loses its disk, the two voters have one log, so the shard
+needs a recovery and a settlement. Today it resumes once 2 returns. A site with a spare has none of this, since it replaces the absent voter after 15 s.
+
 ## A second failure during a replacement
 
 A spare replaces a dead voter, and a second voter fails during the joint membership. Two of the three new voters run, but only one of the old.
