@@ -190,3 +190,35 @@ func TestRandomFaultsAreValidAndFailOneNodePerSite(t *testing.T) {
 		}
 	})
 }
+
+func TestCartsFollowAllTheirPools(t *testing.T) {
+	plan := parseEditedFile(t, `"limit": 100}], "duration_s": 10,
+"streams": [{"rate": 100`, `"limit": 9000}, {"count": 1, "limit": 500}], "duration_s": 10,
+"streams": [{"rate": 100, "pools": {"count": 1}, "extra_items": [{"first": 2}]`).MakePlan(Whole)
+	for index := range plan.Attempts {
+		attempt := &plan.Attempts[index]
+		if pool, width := plan.SelectIDPool(attempt); pool != 2 || width != 1 || plan.IsOrdinary(attempt) || attempt.IsEarly != (index < 399) {
+			t.Fatalf("attempts[%d]=%+v names pool=%d width=%d, expected pool 2, which is hot from its 400th unit", index, attempt, pool, width)
+		}
+	}
+	if pool, width := plan.SelectIDPool(&Attempt{}); pool != 0 || width != 5 || !plan.IsOrdinary(&Attempt{}) {
+		t.Errorf("an attempt on pool 0 alone names pool=%d width=%d, expected an ordinary one of width 5", pool, width)
+	}
+}
+
+func TestReadsOfPartsAddUpToTheRate(t *testing.T) {
+	workload := parseEditedFile(t, `"rate": 100`, `"rate": 100, "reads_per_attempt": 40, "site_weights": [3, 1]`)
+	arrivals := map[time.Duration]bool{}
+	for site, partCount := range []int{3, 1} {
+		for index := range partCount {
+			reads := slices.Collect(workload.GenerateReads(0, Part{Site: site, Index: index, Count: partCount}))
+			if math.Abs(float64(len(reads))-10_000) > 400 || slices.ContainsFunc(reads, func(read Attempt) bool { return int(read.Site) != site }) {
+				t.Fatalf("site=%d index=%d has readCount=%d, expected 10000 of that site", site, index, len(reads))
+			}
+			arrivals[reads[0].Arrival] = true
+		}
+	}
+	if len(arrivals) != 4 {
+		t.Errorf("firstArrivals=%v, expected a different one for each part", arrivals)
+	}
+}
