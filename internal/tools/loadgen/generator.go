@@ -19,6 +19,8 @@ import (
 const (
 	// maxSleep bounds the lag of a follow-up that is scheduled while the dispatcher sleeps.
 	maxSleep = time.Millisecond
+	// maxIdleWorkers ends the goroutines that one stall has started. Their stacks would lengthen every later garbage collection.
+	maxIdleWorkers = 512
 	// bucketCount spreads the history over many slices, so that growing one stalls few requests.
 	bucketCount = 256
 	// The traffic runs on minThreadCount threads, plus one per ratePerThread attempts a second.
@@ -57,7 +59,8 @@ type Generator struct {
 	ids   []atomic.Pointer[string]
 	reads poolReads
 	// idleWorkers has a receiver for each goroutine that waits for a request.
-	idleWorkers chan *request
+	idleWorkers     chan *request
+	idleWorkerCount atomic.Int64
 	// tries counts the sends in progress.
 	tries   sync.WaitGroup
 	buckets [bucketCount]struct {
@@ -222,12 +225,17 @@ func (generator *Generator) dispatchRequest(first *request) {
 	select {
 	case generator.idleWorkers <- first:
 	default:
-		go func() {
-			generator.runTry(first)
-			for request := range generator.idleWorkers {
-				generator.runTry(request)
-			}
-		}()
+		go generator.runWorker(first)
+	}
+}
+
+func (generator *Generator) runWorker(request *request) {
+	for request != nil {
+		generator.runTry(request)
+		if request = nil; generator.idleWorkerCount.Add(1) <= maxIdleWorkers {
+			request = <-generator.idleWorkers
+		}
+		generator.idleWorkerCount.Add(-1)
 	}
 }
 

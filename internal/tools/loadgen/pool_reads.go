@@ -25,6 +25,7 @@ const (
 	// No read queues while responses take under absorbedReadWait.
 	absorbedReadWait  = 10 * time.Millisecond
 	minReadersPerNode = 4
+	warmUpInterval    = 500 * time.Millisecond
 	// These bound the doubling delay of a read that has found no connection.
 	minConnectionDelay, maxConnectionDelay = 20 * time.Millisecond, 2 * time.Second
 )
@@ -87,7 +88,12 @@ func (generator *Generator) startReads() {
 		reads.queues[site] = make(chan workload.Attempt, maxQueuedReads)
 		nodeCount := len(generator.config.Target.ListAddresses(site))
 		for index := range nodeCount * min(minReadersPerNode+int(rate*absorbedReadWait.Seconds())/nodeCount, maxPreopened) {
-			reads.running.Go(func() { generator.runReader(reads.queues[site], index) })
+			reads.running.Go(func() {
+				if index < nodeCount {
+					generator.warmTable(uint8(site), index)
+				}
+				generator.runReader(reads.queues[site], index)
+			})
 		}
 	}
 	for streamIndex := range generator.config.Workload.Streams {
@@ -112,6 +118,16 @@ func (generator *Generator) queueReads(streamIndex int) {
 		default:
 			generator.recordRead(&read, generator.GetElapsed(), nil, 0)
 		}
+	}
+}
+
+// warmTable reads a pool until shortly before the start. A node loads its table at the first read, and a shop's reads
+// do not begin with its on-sale.
+func (generator *Generator) warmTable(site uint8, nodeIndex int) {
+	for generator.GetElapsed() < -warmUpInterval && generator.ctx.Err() == nil {
+		read := workload.Attempt{Site: site, Sequence: uint64(nodeIndex)}
+		generator.reader.readPool(generator.ctx, try{attempt: &read, site: site, nodeIndex: nodeIndex}, generator.config.Target.FormatPoolName(0))
+		time.Sleep(min(warmUpInterval, -generator.GetElapsed()))
 	}
 }
 
