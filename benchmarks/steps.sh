@@ -112,7 +112,7 @@ write_report() {
 case $step-$role in
 start-server) start_nodes ;;
 bootstrap-first) set_remote_flags "$cluster_directory" && "$ESCROWD" cluster bootstrap "${remote_flags[@]}" ;;
-setup-first) set_run "$@" && "$ESCROWD" bench setup "${run_flags[@]}" ;;
+setup-first) set_run "$@" && "$ESCROWD" bench setup "${run_flags[@]}" --drain-timeout 5m ;;
 load-server) if $FAULTS; then start_time=$3 && inject_faults "$2"; fi ;;
 load-first | load-load) set_run "$@" && start_time=$3 && send_parts "${@:4}" ;;
 report-first) set_run "$@" && write_report ;;

@@ -196,7 +196,7 @@ func (generator *Generator) SendTraffic(stopAt time.Duration) *Measurements {
 			generator.resumeBacklog(uint8(site), 1) // A site that is down completes no try that would.
 		}
 		wakeAt := generator.schedule.GetEarliest()
-		isIdle = nextIndex == len(attempts) && generator.pendingCount == 0 && generator.reads.pendingCount.Load() == 0
+		isIdle = nextIndex == len(attempts) && generator.pendingCount == 0 && (generator.reads.pendingCount.Load() == 0 || generator.ctx.Err() != nil)
 		generator.mutex.Unlock()
 
 		for _, request := range due {

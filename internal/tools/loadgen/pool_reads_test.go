@@ -40,3 +40,19 @@ func TestEveryReadIsSentOnceAndClassified(t *testing.T) {
 		t.Errorf("got statuses=%+v, expected those with allocated=7", statuses)
 	}
 }
+
+func TestQueuedReadsDoNotOutlastTheRun(t *testing.T) {
+	site, unblocked := &mockSite{}, make(chan struct{})
+	defer close(unblocked)
+	generator := startGenerator(t, 100, 0.1, func(exchange *fasthttp.RequestCtx) {
+		if path.Dir(string(exchange.Path())) == "/v1/pools" {
+			<-unblocked
+		}
+		site.handleRequest(exchange)
+	})
+	generator.config.Workload.Streams[0].ReadsPerAttempt = 100
+	generator.reads.planReads(&generator.config)
+	if waits := generator.SendTraffic(200 * time.Millisecond).Reads.Waits; waits.UnansweredCount == 0 || waits.UnansweredCount != waits.GetCount() {
+		t.Errorf("got waits=%+v, expected only reads without a response", waits)
+	}
+}
