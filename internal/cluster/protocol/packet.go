@@ -210,7 +210,7 @@ type PlacementKind uint8
 
 // Placement kinds. The comment lists the fields that each one sets.
 const (
-	PlacementQuery        PlacementKind = iota // Between brokers: Units (the site's free ones), DemandUnits, EchoedDemandUnits.
+	PlacementQuery        PlacementKind = iota // Between brokers: Units (the site's free ones), and both sites' demand.
 	PlacementSiteReport                        // The response: also Sent.
 	PlacementRequest                           // Asks a broker for Units, of those that its site has above TargetUnits.
 	PlacementRecall                            // Asks a member for its units above TargetUnits.
@@ -230,6 +230,8 @@ type PlacementMessage struct {
 	EchoedDemandUnits float64
 	// Sent is the sender's total to the receiver, which can thus count what is in flight.
 	Sent uint64
+	// These are DemandUnits and EchoedDemandUnits without their decay.
+	TotalDemandUnits, EchoedTotalDemandUnits float64
 }
 
 // UnitClaim is the units of one pool that a shard's waiting requests of one rank need: see spec/priority.md.

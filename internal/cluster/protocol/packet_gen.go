@@ -2242,8 +2242,8 @@ func (z PlacementKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PlacementMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendInt64(o, z.PlacedAtMillis)
@@ -2252,6 +2252,8 @@ func (z *PlacementMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.DemandUnits)
 	o = msgp.AppendFloat64(o, z.EchoedDemandUnits)
 	o = msgp.AppendUint64(o, z.Sent)
+	o = msgp.AppendFloat64(o, z.TotalDemandUnits)
+	o = msgp.AppendFloat64(o, z.EchoedTotalDemandUnits)
 	return
 }
 
@@ -2332,6 +2334,22 @@ func (z *PlacementMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TotalDemandUnits, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TotalDemandUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EchoedTotalDemandUnits, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EchoedTotalDemandUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2346,7 +2364,7 @@ func (z *PlacementMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PlacementMessage) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint64Size + msgp.Float64Size + msgp.Float64Size
 	return
 }
 

@@ -185,9 +185,7 @@ func (pool *Pool) startRound(now time.Duration) time.Duration {
 		site, broker := &rounds.sites[siteIndex], pool.tree.Cluster.GetBroker(pool.name, siteIndex)
 		site.isQueried, site.hasReported = broker != pool.tree.Shard && !pool.tree.Peers.IsSuspected(broker), false
 		if site.isQueried {
-			pool.sendPlacement(broker, protocol.PlacementMessage{
-				Kind: protocol.PlacementQuery, Units: siteUnits, DemandUnits: placement.demand.GetUnits(now), EchoedDemandUnits: site.demand.GetUnits(now),
-			})
+			pool.sendSiteDemand(now, broker, protocol.PlacementMessage{Kind: protocol.PlacementQuery, Units: siteUnits})
 		}
 	}
 	return rounds.timeoutAt
@@ -195,12 +193,12 @@ func (pool *Pool) startRound(now time.Duration) time.Duration {
 
 // listSiteShares counts the units in flight to this site as its own.
 func (pool *Pool) listSiteShares(now time.Duration) siteShares {
-	shares := siteShares{{siteIndex: pool.tree.GetSiteIndex(), freeUnits: float64(pool.estimateSiteUnits()), demandUnits: pool.placement.demand.GetUnits(now)}}
+	shares := siteShares{makeSiteShare(now, pool.tree.GetSiteIndex(), pool.estimateSiteUnits(), &pool.placement.demand)}
 	for siteIndex, site := range pool.placement.rounds.sites {
 		if site.hasReported {
 			received := pool.Account.GetTotals(pool.tree.Cluster.GetBroker(pool.name, siteIndex)).Received
 			shares[0].freeUnits += float64(max(0, int64(site.sent-received)))
-			shares = append(shares, siteShare{siteIndex: siteIndex, freeUnits: float64(site.freeUnits), demandUnits: site.demand.GetUnits(now)})
+			shares = append(shares, makeSiteShare(now, siteIndex, site.freeUnits, &site.demand))
 		}
 	}
 	return shares
@@ -213,6 +211,7 @@ func (pool *Pool) finishRound(now time.Duration) {
 	if len(placement.siteWeights) > 0 {
 		shares.setTargetsByWeight(placement.siteWeights)
 	} else {
+		shares.addOlderDemand()
 		shares.setTargetsByDemand(followsCall)
 	}
 	rounds.countCallRound(shares)
@@ -254,14 +253,12 @@ func (pool *Pool) HandlePlacement(now time.Duration, from topology.ShardID, mess
 	mayDonate := followsSameCall && !hasWaiters && !slices.ContainsFunc(pool.inbound, func(demand inboundDemand) bool { return demand.Waiting > 0 })
 	switch message.Kind {
 	case protocol.PlacementQuery:
-		site, siteUnits := pool.mergeSiteDemand(now, from, message), pool.estimateSiteUnits()
+		pool.mergeSiteDemand(now, from, message)
+		siteUnits := pool.estimateSiteUnits()
 		if float64(siteUnits)*message.DemandUnits > float64(message.Units)*placement.demand.GetUnits(now) {
 			placement.newUnits = 0 // The site that runs out first starts the rounds.
 		}
-		pool.sendPlacement(from, protocol.PlacementMessage{
-			Kind: protocol.PlacementSiteReport, Units: siteUnits, Sent: pool.Account.GetTotals(from).Sent,
-			DemandUnits: placement.demand.GetUnits(now), EchoedDemandUnits: site.demand.GetUnits(now),
-		})
+		pool.sendSiteDemand(now, from, protocol.PlacementMessage{Kind: protocol.PlacementSiteReport, Units: siteUnits, Sent: pool.Account.GetTotals(from).Sent})
 	case protocol.PlacementSiteReport:
 		// A site that was added after a call learns of it with its first units.
 		site := pool.mergeSiteDemand(now, from, message)
@@ -285,9 +282,17 @@ func (pool *Pool) HandlePlacement(now time.Duration, from topology.ShardID, mess
 
 func (pool *Pool) mergeSiteDemand(now time.Duration, from topology.ShardID, message *protocol.PlacementMessage) *remoteSite {
 	site := &pool.getRounds().sites[from.GetSiteIndex()]
-	site.demand.RaiseUnits(now, message.DemandUnits)
-	pool.placement.demand.RaiseUnits(now, message.EchoedDemandUnits)
+	site.demand.RaiseUnits(now, message.DemandUnits, message.TotalDemandUnits)
+	pool.placement.demand.RaiseUnits(now, message.EchoedDemandUnits, message.EchoedTotalDemandUnits)
 	return site
+}
+
+// sendSiteDemand sends message with this site's demand, and an echo of the receiver's.
+func (pool *Pool) sendSiteDemand(now time.Duration, to topology.ShardID, message protocol.PlacementMessage) {
+	own, echoed := &pool.placement.demand, &pool.placement.rounds.sites[to.GetSiteIndex()].demand
+	message.DemandUnits, message.TotalDemandUnits = own.GetUnits(now), own.GetTotalUnits()
+	message.EchoedDemandUnits, message.EchoedTotalDemandUnits = echoed.GetUnits(now), echoed.GetTotalUnits()
+	pool.sendPlacement(to, message)
 }
 
 func (pool *Pool) sendPlacement(to topology.ShardID, message protocol.PlacementMessage) {

@@ -3,6 +3,8 @@ package broker
 import (
 	"math"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/escrow/rate"
 )
 
 // The reasons for these values are in journal/placement.md.
@@ -17,12 +19,21 @@ const (
 	priorFraction = 1.0 / 128
 	// noiseUnits is the variance of a site's demand per requested unit.
 	noiseUnits = 4
+	// minSampleUnits is the demand of all sites that suffices to compare them.
+	minSampleUnits = 256
 )
 
 // siteShare is one site's row in a placement round.
 type siteShare struct {
 	siteIndex                           int
 	freeUnits, demandUnits, targetUnits float64
+	// olderDemandUnits is what demandUnits has lost by its decay.
+	olderDemandUnits float64
+}
+
+func makeSiteShare(now time.Duration, siteIndex int, freeUnits int64, demand *rate.History) siteShare {
+	demandUnits := demand.GetUnits(now)
+	return siteShare{siteIndex: siteIndex, freeUnits: float64(freeUnits), demandUnits: demandUnits, olderDemandUnits: max(0, demand.GetTotalUnits()-demandUnits)}
 }
 
 // siteShares has the sites that take part in a round. The first is the broker's own.
@@ -50,6 +61,19 @@ func (shares siteShares) divideUnits(getWeight func(siteShare) float64) {
 
 func (shares siteShares) setTargetsByWeight(weights []int64) {
 	shares.divideUnits(func(share siteShare) float64 { return float64(getSiteWeight(weights, share.siteIndex)) })
+}
+
+// addOlderDemand fills the sample of a slow sale up to minSampleUnits. Its recent demand alone would count as noise.
+func (shares siteShares) addOlderDemand() {
+	lackingUnits, olderUnits := float64(minSampleUnits), 0.0
+	for _, share := range shares {
+		lackingUnits, olderUnits = lackingUnits-share.demandUnits, olderUnits+share.olderDemandUnits
+	}
+	if lackingUnits > 0 {
+		for index, share := range shares {
+			shares[index].demandUnits += share.olderDemandUnits * lackingUnits / max(lackingUnits, olderUnits)
+		}
+	}
 }
 
 // setTargetsByDemand takes the current distribution as its prior, which preserves a creation's weights until demand

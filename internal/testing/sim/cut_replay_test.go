@@ -41,7 +41,7 @@ func BenchmarkCuts(b *testing.B) {
 		{name: "single-site-cut"}, {name: "single-site-cut", shardsPerSite: 20, hasHashedIDs: true}, {name: "regional-tour"}, {name: "moving-into-cut"},
 		{name: "opening-during-cut"}, {name: "opening-during-cut", siteWeights: []int64{36, 1, 1, 1, 1}},
 		{name: "regional-venues"}, {name: "regional-flash"}, {name: "regional-hour"}, {name: "moving-late"}, {name: "moving-hour"},
-		{name: "festival-seconds"}, {name: "festival-hour"}, {name: "drifting-seconds"}, {name: "drifting-hour"},
+		{name: "festival-seconds"}, {name: "festival-hour"}, {name: "drifting-seconds"}, {name: "drifting-hour"}, {name: "theatres-hour"},
 	} {
 		b.Run(fmt.Sprintf("%s/hashed=%v,placed=%v", options.name, options.hasHashedIDs, options.siteWeights != nil), func(b *testing.B) {
 			result := replayWithCuts(b, options)
