@@ -113,7 +113,24 @@ With all three, against the commit before placement:
 | `small-pools` with hashed ids: refusals | 350 | 172, 172, 172 |
 
 The bold rows still miss the limit of 10%. No other median did in `onsale-15`, `checkout-holds` or `carts-15`. Neither did one seed each of `sections-40`, `light-load`, and shortened runs of
-`onsale-200`, `bulk-cancel-200`, `endgame-200`, `sold-out-200` on 20 shards and a tenth of `tiers-200`. Packets rose by at most 4%. Real processes and their CPU time remain uncompared.
+`onsale-200`, `bulk-cancel-200`, `endgame-200`, `sold-out-200` on 20 shards and a tenth of `tiers-200`. Packets rose by at most 4%.
+
+Real processes then compared the commit before placement with that commit plus placement alone, since the main line had also gained the off-site copies. Both workloads ran at once, on
+22 and 10 cores of an idle machine with one disk, in three alternating runs. The host withheld at most 1.8 CPU-seconds from a run.
+
+| p99 in ms, or CPU per response in µs | Before | After |
+| --- | --- | --- |
+| `moving-hot-spot`: CPU | 839, 816, 811 | 846, 805, 804 |
+| Ordinary shows | 11.5, 8.0, 8.3 | 8.5, 8.0, 8.1 |
+| The hot show | 30.5, 17.5, 49.4 | 12.8, 11.2, 13.4 |
+| **Its refusals** | 22.7, 9.9, 11.3 | 16.4, 9.2, 20.4 |
+| Its releases after the sell-out, from the third and the fourth site | 123, 128, 117; 123, 125, 129 | 118, 117, 118; 114, 136, 120 |
+| `remote-releases`: CPU | 1,202, 1,155, 1,163 | 1,184, 1,117, 1,139 |
+| Refusals in the far site | 16.6, 11.2, 11.1 | 10.7, 9.8, 11.7 |
+| Releases | 224, 225, 223 | 223, 222, 224 |
+
+Neither of the simulator's two misses appeared. The bold row's median is 45% higher, but inside the earlier range: it is the wait of the hundred or so requests that arrive at the sell-out.
+No other workload was compared on real processes.
 
 ## Why the held-out workloads missed
 
@@ -131,7 +148,23 @@ Those seeds were lucky. A round that ends just before the cut takes another 2.5 
 Counting a burst as sustained once it has taken much of the pool was no better: 82.7 with 87.6, or 81.2 with 90.4.
 
 `festival-*` and `drifting-*` were written after the choice of 2, by an author who knew the policy, and nothing was tuned on them. [Their results](../docs/performance.md#sales-during-a-cut)
-meet 99% and 80% in the simulator, except for `festival-hour` at 96.4%, whose cause was not traced.
+met 99% and 80% in the simulator, except for `festival-hour` at 96.4%.
+
+## Slow sales
+
+Printing each site's units at the cut explained `festival-hour`. Its stadiums were placed well, but its halls of 900 units were placed *against* their demand: the site with 55% of the buyers had the fewest units.
+Two minutes of a hall's sale are 15 to 60 units. The noise term discounted nearly all of them, so only the sales themselves changed the shares.
+
+| Seed 1, each by itself | `festival-hour` | Cost |
+| --- | --- | --- |
+| Before | 95.9 | |
+| Rounds after an eighth of the units | 96.4 | |
+| A variance of 2; of 1 | 97.7; 98.5 | See below |
+| A time constant of 10 minutes | 98.7 | Large pools follow a move late too, and a sale of a day is as slow again |
+| **Older demand fills the sample up to 256 units**; up to 512 | 98.2; 98.0 | `drifting-hour` falls from 96.4 to 93.2. `moving-hour` rises from 60.2 to 64.8 |
+| That with a variance of 2 | 99.4 | `drifting-hour` 89.7, `festival-seconds` 98.3, and 5% more messages in `sections-40` |
+
+The chosen rule has no time scale, and changes nothing in a pool that sells over two units a second. `theatres-hour` was written afterwards, again with knowledge of the policy. It rose from 97.2 to 99.6.
 
 ## Review
 
@@ -144,4 +177,10 @@ bugs, and each test failed before its fix. The first two came from the merge wit
 - An added site of weight 0 prefetched before its first round had set its target, and kept 2,812 of 60,000 units after one grant. The first guess, a race with
   the call's own rounds, was wrong. Such a site's target is now 0 from the start.
 
-Open: without weights, a settlement's surplus stays in the origin's site until demand moves it.
+A second model-labelled review used nine real processes: 2,000 imported pools, limits from 0 to the largest, conflicting calls on both sides of a cut, and malformed ids. Every placement arrived within 5 s. It fixed these:
+
+- Nothing showed a pool's weights, and `pool get` did not show its sites' units.
+- Each run of an import used one of a pool's 500 calls. After those the import failed, a call by prefix stopped at that pool, and the pool kept its weights for ever.
+
+Open, because an idle pool has no rounds: released units and, without weights, a settlement's surplus stay in their site until demand moves them. A placement also waits for the pool's next request if every site
+restarts before its units have moved.
