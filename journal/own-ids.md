@@ -40,3 +40,7 @@ Placement had raised it from the 1.32 above. **The target of 1 is still missed.*
 
 In the simulator the first 6 s, in which few pools sell out, fell from 1.26 to 0.86. The whole run costs 0.72 inside the sites, 0.15 for placement rounds, and 0.34 for transfers and proofs between sites.
 Delaying a first fetch's lease request would save 0.14. We did not build that: it shares the demand's packet, and every first refusal at a member would wait longer.
+
+A later count by kind gave the same 1.21: 0.71 inside the sites, 0.15 for rounds, 0.20 for prefetches and transfers between sites, and 0.15 for shortages and proofs. Half of the carts are the first request
+for their add-on at their shard, which costs a demand, a lease request, a transfer and its reply. Even without that lease request a response would cost 1.08, so the target also needs fewer rounds, and
+small pools already sell too little during a cut. We left it.

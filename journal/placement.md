@@ -166,6 +166,11 @@ Two minutes of a hall's sale are 15 to 60 units. The noise term discounted nearl
 
 The chosen rule has no time scale, and changes nothing in a pool that sells over two units a second. `theatres-hour` was written afterwards, again with knowledge of the policy. It rose from 97.2 to 99.6.
 
+## A measurement that failed
+
+`regional-tour` first sold 87.9 and 83.7% on real processes. Its 20 nodes shared two cores with a generator that repeats each `503` over plain HTTP, and calls waited for seconds. Only 2% of the attempts with seats had
+a `503`. With the Go client, the same cores sold 99.4 to 99.8%.
+
 ## Review
 
 A model-labelled review tried repeats, conflicts, bad weights, the largest limit, a cut link, growth, recovery, and ids that name a pool. It found four
