@@ -32,6 +32,9 @@ Hashed ids now have 1.2 times the median p99 of the client's, and 1.24 times its
 The first 4 s of `tiers-1000` were simulated once, with 40 shards on ten two-core hosts per site, and without the spares. Hashed ids against the client's had a p99 of 8 against 7 ms in the
 large pools, 14 against 10 in those of 560 units, and 164 against 157 in the smallest. They cost 1.32 times the packets and 1.10 times the fsyncs, so the CPU target is probably missed there too.
 
+Seeds 1 to 3 later confirmed that, and agreed within 8%. Hashed ids against the client's had a p99 of 75 against 69 ms over all attempts with seats, 7.8 against 7.7 in the large pools, and 14.7 against 10.3 in those of 560 units.
+They cost 1.04 against 0.39 rebalancing messages, and 1,200 against 1,027 µs in the simulator's CPU model. The pools under 1,600 units per site are not spread over 40 shards, so their hashed ids still fetch.
+
 ## Carts in small pools
 
 A cart counts as demand only once it is decided. Its shard therefore fetched exactly the item, granted it, and then fetched a refill. A waiting request now asks for both at once.
