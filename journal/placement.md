@@ -161,7 +161,7 @@ Two minutes of a hall's sale are 15 to 60 units. The noise term discounted nearl
 | Rounds after an eighth of the units | 96.4 | |
 | A variance of 2; of 1 | 97.7; 98.5 | See below |
 | A time constant of 10 minutes | 98.7 | Large pools follow a move late too, and a sale of a day is as slow again |
-| **Older demand fills the sample up to 256 units**; up to 512 | 98.2; 98.0 | `drifting-hour` falls from 96.4 to 93.2. `moving-hour` rises from 60.2 to 64.8 |
+| **Older demand fills the sample up to 256 units**; up to 512 | 98.2; 98.0 | `drifting-hour` falls from 96.4 to 93.2. `moving-hour` had 60.2 before and 64.8 after, but 56.7 to 58.7 on later schedules |
 | That with a variance of 2 | 99.4 | `drifting-hour` 89.7, `festival-seconds` 98.3, and 5% more messages in `sections-40` |
 
 The chosen rule has no time scale, and changes nothing in a pool that sells over two units a second. `theatres-hour` was written afterwards, again with knowledge of the policy. It rose from 97.2 to 99.6.
