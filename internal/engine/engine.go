@@ -257,7 +257,7 @@ func (engine *Engine) advanceReplicas() error {
 	if err := engine.replicas.Advance(engine.now.Monotonic); err != nil {
 		return err
 	}
-	for shard, rows := range engine.replicas.RangeRowTables {
+	for shard, rows := range engine.replicas.RangeChangedRowTables {
 		clock := engine.shardClocks[shard]
 		clock.ObserveRows(engine.now.Monotonic, rows)
 		engine.shardClocks[shard] = clock

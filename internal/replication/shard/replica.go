@@ -29,6 +29,8 @@ type replica struct {
 	recoveryNumber uint32
 
 	state state
+	// yieldedPosition is state.applied at the last RangeChangedRowTables.
+	yieldedPosition group.Position
 	// incarnation is rowIncarnation, or else that of the evidence. Each is 0 while it is unknown.
 	incarnation, rowIncarnation uint64
 	hasServed                   bool // According to the rows.

@@ -66,10 +66,14 @@ func (m *ReplicaManager) CloneCommittedRows(shard topology.ShardID) *rowtable.Ta
 	return m.findReplica(shard).state.rows.Clone()
 }
 
-// RangeRowTables yields the committed rows of each replica. The caller must neither modify nor keep them.
-func (m *ReplicaManager) RangeRowTables(yield func(topology.ShardID, *rowtable.Table) bool) {
+// RangeChangedRowTables yields the committed rows of each replica that has applied anything since it was last yielded. The
+// caller must neither modify nor keep them.
+func (m *ReplicaManager) RangeChangedRowTables(yield func(topology.ShardID, *rowtable.Table) bool) {
 	for _, r := range m.replicas {
-		if r.recovery.Phase <= recovery.PhaseActive && !yield(r.shard, r.state.rows.Table) {
+		if r.recovery.Phase > recovery.PhaseActive || r.yieldedPosition == r.state.applied {
+			continue
+		}
+		if r.yieldedPosition = r.state.applied; !yield(r.shard, r.state.rows.Table) {
 			return
 		}
 	}
