@@ -24,7 +24,7 @@ func TestEachTokenOpensOneStreamPerNode(t *testing.T) {
 	fixture := startFixture(t, apitest.RespondWithSuccess)
 	tokens := fixture.credentials.IssueSellTokens(t, 100)
 	for index := range 3 * len(tokens) {
-		for _, call := range []string{"POST /v1/grants/a/cancel", "GET /v1/pools/show"} {
+		for _, call := range []string{"POST /v1/grants/a/cancel", "GET /v1/pools/show/audit"} {
 			fixture.sendCall(call, "", "Authorization: Bearer "+tokens[index%len(tokens)]).AssertContains(t, http.StatusOK, "show")
 		}
 	}
