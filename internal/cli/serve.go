@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/escrowd/escrowd/internal/base/logqueue"
+	"github.com/escrowd/escrowd/internal/base/threads"
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/server/dashboard"
@@ -125,6 +126,7 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 	// The loop outlives ctx, since the leadership transfer and the requests in progress need it.
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
+	go threads.FollowLoad(loopContext)
 	group.Go(func() error { return running.Run(loopContext) })
 	group.Go(func() error {
 		defer stopLoop()

@@ -1,6 +1,10 @@
 package node
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/escrowd/escrowd/internal/base/threads"
+)
 
 // executor implements disk.AsyncExecutor for one engine.
 type executor struct {
@@ -12,7 +16,7 @@ type executor struct {
 
 func (executor *executor) Submit(work func() error, done func(error)) {
 	complete := executor.TrackWork(done)
-	go func() { complete(work()) }()
+	go threads.RunInParallel(func() { complete(work()) })
 }
 
 func (executor *executor) TrackWork(done func(error)) (complete func(error)) {
