@@ -7,6 +7,7 @@ package threads
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/metrics"
 	"sync/atomic"
@@ -53,6 +54,9 @@ func FollowLoad(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		if os.Getenv("XLOG") != "" {
+			println("XLOG", time.Now().UnixMicro(), controller.count, jobCount.Load(), int(controller.meanLoad*100))
+		}
 		runtime.GOMAXPROCS(max(controller.count, 1+int(min(jobCount.Load(), 1))))
 	}
 }
@@ -60,6 +64,10 @@ func FollowLoad(ctx context.Context) {
 // RunInParallel gives the process a second thread while job runs. It is for a job that blocks in a system call, or computes for
 // a millisecond or more. On a single thread, the scheduler could leave the network unpolled for 10 ms.
 func RunInParallel(job func()) {
+	if true {
+		lend(job)
+		return
+	}
 	if jobCount.Add(1) == 1 {
 		jobChanges.Signal()
 		runtime.Gosched() // FollowLoad makes the change, because that waits for the end of a garbage collection.
