@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"os/signal"
 	"path/filepath"
 	"runtime"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -129,15 +126,7 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 	// The loop outlives ctx, since the leadership transfer and the requests in progress need it.
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
-	if os.Getenv("XFOLLOW") != "" {
-		go threads.FollowLoad(loopContext)
-	}
-	if n, _ := strconv.Atoi(os.Getenv("XP")); n > 0 {
-		runtime.GOMAXPROCS(n)
-	}
-	if os.Getenv("XSTAT") != "" {
-		go threads.Dump(fmt.Sprintf("%d.%d", nodeConfig.Node.GetSiteIndex(), nodeConfig.Node.GetIndex()))
-	}
+	go threads.FollowLoad(loopContext, threads.Policy{MinCount: 2, UsesDedicatedThread: true})
 	group.Go(func() error { return running.Run(loopContext) })
 	group.Go(func() error {
 		defer stopLoop()

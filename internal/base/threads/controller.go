@@ -3,32 +3,33 @@ package threads
 import "time"
 
 const (
-	// sampleInterval bounds the time for which a burst has too few threads.
-	sampleInterval = 50 * time.Millisecond
-	// Up to maxUtilization of each thread, a wait in the run queue is shorter than the wake-up of another thread.
-	maxUtilization = 0.6
-	// At saturatedUtilization the load is unknown, and is assumed to be burstFactor times the sample.
-	saturatedUtilization = 0.85
-	burstFactor          = 2
-	// sampleWeight halves the weight of a past load in 0.3 s.
-	sampleWeight = 0.1
-	// heapBytesPerThread keeps a garbage collection to about two samples, since the count cannot change during one.
+	sampleInterval = 250 * time.Millisecond
+	// maxUtilization of each thread keeps the run queue short, and triples the count of saturated threads in one interval.
+	maxUtilization = 0.4
+	// loadDecay per interval halves a past load in 3 s. Each change of the count stops the process briefly.
+	loadDecay = 0.94
+	// heapBytesPerThread keeps a garbage collection below one interval, since the count cannot change during one.
 	heapBytesPerThread = 64 << 20
+	// Below minDedicatedLoad, the runtime's preemptions of a dedicated thread cost more than that saves.
+	minDedicatedLoad = 0.05
+	// From maxDedicatedUtilization, no thread would be free to take the goroutines that are queued behind a dedicated one.
+	maxDedicatedUtilization = 0.7
 )
 
-// controller derives a thread count from the load, which is in cores.
+// controller derives the thread count from the load, which is in cores.
 type controller struct {
-	count, maxCount int
-	meanLoad        float64
+	Policy
+	maxCount int
+	peakLoad float64
 }
 
-func newController(maxCount int) *controller { return &controller{count: maxCount, maxCount: maxCount} }
-
-// addSample updates count. scannedHeapBytes is the part of the heap that has pointers.
-func (controller *controller) addSample(load float64, scannedHeapBytes uint64) {
-	controller.meanLoad += sampleWeight * (load - controller.meanLoad)
-	if load >= saturatedUtilization*float64(controller.count) {
-		controller.meanLoad = max(controller.meanLoad, burstFactor*load)
+// addSample takes the part of the heap that has pointers. count includes the dedicated thread, and may then exceed maxCount by 1.
+func (controller *controller) addSample(load float64, scannedHeapBytes uint64) (count int, hasDedicatedThread bool) {
+	peakLoad := max(load, controller.peakLoad*loadDecay)
+	controller.peakLoad = peakLoad
+	count = min(max(controller.MinCount, 1+int(peakLoad/maxUtilization), 1+int(scannedHeapBytes/heapBytesPerThread)), controller.maxCount)
+	if controller.UsesDedicatedThread && peakLoad >= minDedicatedLoad && peakLoad < maxDedicatedUtilization*float64(count) {
+		return count + 1, true
 	}
-	controller.count = min(1+max(int(controller.meanLoad/maxUtilization), int(scannedHeapBytes/heapBytesPerThread)), controller.maxCount)
+	return count, false
 }

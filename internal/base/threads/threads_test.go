@@ -8,56 +8,52 @@ import (
 	"time"
 )
 
-func TestCountRisesAtOnceAndFallsSlowly(t *testing.T) {
-	controller := newController(20)
-	for _, step := range []struct {
-		load                       float64
-		heapBytes                  uint64
-		sampleCount, expectedCount int
-	}{
-		{0.4, 0, 100, 1},
-		{0.8, 0, 1, 1}, // A garbage collection is no burst.
-		{1, 0, 1, 4},
-		{4, 0, 1, 14},
-		{14, 0, 1, 20},
-		{0, 0, 4, 20},
-		{1.3, 0, 100, 3},
-		{0.1, 0, 20, 1},
-		{0.1, 3 * heapBytesPerThread, 1, 4},
-		{0.1, 100 * heapBytesPerThread, 1, 20},
-	} {
+type controllerStep struct {
+	load                       float64
+	heapBytes                  uint64
+	sampleCount, expectedCount int
+	expectsDedicatedThread     bool
+}
+
+func checkSteps(t *testing.T, controller controller, steps []controllerStep) {
+	t.Helper()
+	for _, step := range steps {
+		count, hasDedicatedThread := 0, false
 		for range step.sampleCount {
-			controller.addSample(step.load, step.heapBytes)
+			count, hasDedicatedThread = controller.addSample(step.load, step.heapBytes)
 		}
-		if controller.count != step.expectedCount {
-			t.Errorf("step=%+v: got count=%d", step, controller.count)
+		if count != step.expectedCount || hasDedicatedThread != step.expectsDedicatedThread {
+			t.Errorf("step=%+v: got count=%d and hasDedicatedThread=%t", step, count, hasDedicatedThread)
 		}
 	}
 }
 
-func TestIdleProcessHasOneThreadExceptDuringAJob(t *testing.T) {
-	const initialCount = 3
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(initialCount))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	waitForCount := func(expected int) {
-		t.Helper()
-		for runtime.GOMAXPROCS(0) != expected {
-			if time.Sleep(10 * time.Millisecond); ctx.Err() != nil {
-				t.Fatalf("got count=%d, expected %d", runtime.GOMAXPROCS(0), expected)
-			}
-		}
-	}
+func TestCountRisesAtOnceAndFallsSlowly(t *testing.T) {
+	checkSteps(t, controller{maxCount: 6}, []controllerStep{
+		{0.3, 0, 100, 1, false}, {1, 0, 1, 3, false}, {3, 0, 1, 6, false}, {0, 0, 4, 6, false}, {0.1, 0, 40, 1, false},
+		{0.1, 3 * heapBytesPerThread, 1, 4, false}, {0.1, 100 * heapBytesPerThread, 1, 6, false},
+	})
+}
+
+func TestNeitherIdleNorSaturatedProcessHasADedicatedThread(t *testing.T) {
+	policy := Policy{MinCount: 2, UsesDedicatedThread: true}
+	checkSteps(t, controller{Policy: policy, maxCount: 2}, []controllerStep{
+		{0.02, 0, 1, 2, false}, {0.1, 0, 1, 3, true}, {1.3, 0, 1, 3, true}, {1.9, 0, 1, 2, false}, {0.5, 0, 10, 3, true}, {0.02, 0, 100, 2, false},
+	})
+	checkSteps(t, controller{Policy: policy, maxCount: 8}, []controllerStep{{0.3, 0, 1, 3, true}, {2.1, 0, 1, 7, true}, {6, 0, 1, 8, false}})
+}
+
+func TestIdleProcessHasOneThreadUntilTheContextEnds(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	var follower sync.WaitGroup
-	follower.Go(func() { FollowLoad(ctx) })
-	waitForCount(1)
-	RunInParallel(func() { waitForCount(2) })
-	waitForCount(1)
-	if count := GetMaxCount(); count != initialCount {
-		t.Errorf("got maxCount=%d, expected %d", count, initialCount)
+	follower.Go(func() { FollowLoad(ctx, Policy{}) })
+	for runtime.GOMAXPROCS(0) != 1 && ctx.Err() == nil {
+		time.Sleep(sampleInterval)
 	}
+	idleCount, idleMaxCount := runtime.GOMAXPROCS(0), GetMaxCount()
 	cancel()
-	if follower.Wait(); runtime.GOMAXPROCS(0) != initialCount {
-		t.Errorf("got finalCount=%d, expected %d", runtime.GOMAXPROCS(0), initialCount)
+	if follower.Wait(); idleCount != 1 || idleMaxCount != 3 || runtime.GOMAXPROCS(0) != 3 {
+		t.Errorf("got idleCount=%d, idleMaxCount=%d and finalCount=%d, expected 1, 3 and 3", idleCount, idleMaxCount, runtime.GOMAXPROCS(0))
 	}
 }

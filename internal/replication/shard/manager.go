@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -202,9 +201,6 @@ func (m *ReplicaManager) Advance(now time.Duration) error {
 	}
 	m.flushUnpacedWrites() // The fsync overlaps with the apply.
 	for _, r := range m.replicas {
-		if XLate && r.supervisor == nil {
-			continue
-		}
 		r.applyCommittedEntries()
 		r.storeCommittedPosition()
 		if r.leadership != nil {
@@ -360,15 +356,4 @@ func (m *ReplicaManager) wrapShardError(shard topology.ShardID, err error) error
 		return nil
 	}
 	return fmt.Errorf("shard=%s: %w", m.config.Cluster.FormatShard(shard), err)
-}
-
-var XLate = os.Getenv("XLATE") != ""
-
-func (m *ReplicaManager) ApplyLate() {
-	for _, r := range m.replicas {
-		if r.supervisor == nil {
-			r.applyCommittedEntries()
-			r.storeCommittedPosition()
-		}
-	}
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/buildinfo"
 	"github.com/escrowd/escrowd/internal/base/linestream"
-	"github.com/escrowd/escrowd/internal/base/threads"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
@@ -152,9 +151,7 @@ func (metrics *metrics) observeDuration(route *Route, duration time.Duration) {
 	metrics.durations[route.index]().Observe(duration.Seconds())
 }
 
-func (server *Server) handleMetrics(exchange *Exchange) {
-	threads.RunInParallel(func() { server.metrics.handler(exchange.http) })
-}
+func (server *Server) handleMetrics(exchange *Exchange) { server.metrics.handler(exchange.http) }
 
 // nodeCollector exports the backend's status at each scrape.
 type nodeCollector struct {

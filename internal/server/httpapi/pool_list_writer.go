@@ -7,7 +7,6 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/escrowd/escrowd/internal/base/threads"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
@@ -89,10 +88,7 @@ func (writer *PoolListWriter) getBody(filter poolview.PoolFilter, notBefore time
 	writer.mutex.Lock()
 	getShared := writer.bodies[key]
 	if getShared == nil {
-		getShared = sync.OnceValue(func() (body *listBody) {
-			threads.RunInParallel(func() { body = writer.makeBody(filter, notBefore) })
-			return body
-		})
+		getShared = sync.OnceValue(func() *listBody { return writer.makeBody(filter, notBefore) })
 		writer.bodies[key] = getShared
 		time.AfterFunc(listSharingTime, func() {
 			writer.mutex.Lock()

@@ -1,10 +1,6 @@
 package node
 
-import (
-	"sync"
-
-	"github.com/escrowd/escrowd/internal/base/threads"
-)
+import "sync"
 
 // executor implements disk.AsyncExecutor for one engine.
 type executor struct {
@@ -16,7 +12,7 @@ type executor struct {
 
 func (executor *executor) Submit(work func() error, done func(error)) {
 	complete := executor.TrackWork(done)
-	go threads.RunInParallel(func() { complete(work()) })
+	go func() { complete(work()) }()
 }
 
 func (executor *executor) TrackWork(done func(error)) (complete func(error)) {

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"github.com/escrowd/escrowd/internal/base/threads"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -106,7 +105,6 @@ func (node *Node) addAndRun(enqueue func(*events)) bool {
 
 // runIteration handles the queued events, and reports false if the engine has failed.
 func (node *Node) runIteration() bool {
-	defer threads.Rec(3, time.Now())
 	defer node.signalWakeups()
 	node.inbox.swap(&node.iterationEvents)
 	// Leases depend on this order: the clock is read after the events have arrived.
@@ -119,8 +117,6 @@ func (node *Node) runIteration() bool {
 	if node.iterationErr = node.engine.Advance(now); node.iterationErr != nil {
 		return false
 	}
-	node.signalWakeups()
-	node.engine.GetReplicaManager().ApplyLate()
 	node.admissionLimit.Store(int64(min(maxPendingRequests, node.engine.GetAdmissionLimit())))
 	node.streamLimit.Store(int64(node.engine.GetStreamLimit()))
 	node.stallNotices.sendNotices(now.Monotonic, node.engine.GetReplicaManager().ListStalledFollowers())

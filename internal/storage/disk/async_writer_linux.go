@@ -1,15 +1,15 @@
 package disk
 
 import (
-	"github.com/escrowd/escrowd/internal/base/threads"
 	"os"
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/escrowd/escrowd/internal/base/threads"
 )
 
 const (
@@ -47,7 +47,6 @@ type completion struct {
 // goroutine waits for it in the network poller, so no thread blocks for the sync and none has to be
 // woken to take over its processor. journal/thread-wakeups.md has the gain.
 type asyncWriter struct {
-	startedAt       time.Time
 	context         uintptr
 	event           *os.File
 	eventDescriptor int
@@ -103,9 +102,7 @@ func (w *asyncWriter) submit(group *writeGroup) (isSubmitted bool) {
 		return false
 	}
 	w.current, w.pendingCount = group, len(group.writes)
-	w.startedAt = time.Now()
-	t := w.startedAt
-	threads.Go(func() { threads.Rec(0, t); t2 := time.Now(); w.runSubmission(group); threads.Rec(1, t2) })
+	threads.StartJob(func() { w.runSubmission(group) })
 	return true
 }
 
@@ -146,9 +143,7 @@ func (w *asyncWriter) submitFrom(writes []Write, index int) (acceptedCount int) 
 func (w *asyncWriter) releaseWrite() *writeGroup {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.pendingCount--; w.pendingCount == 0 {
-		threads.Rec(2, w.startedAt)
-	}
+	w.pendingCount--
 	return w.current
 }
 
