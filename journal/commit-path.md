@@ -68,11 +68,5 @@ Shares of the nodes' CPU with the concurrent copy, from one `perf record` each:
 | Applying entries, on the loop | | 9% | 23% |
 | Index inserts; index lookups; row puts, on the loop | | | 14%; 7%; 4% |
 
-## What to build next
-
-1. Let one goroutine own an epoll instance with the peer links, the client sockets and the disk's completions, as the bare job does. The scheduler and
-   its monitor are 40% of a lightly loaded node, and moving only the peer links would leave a hand-off for each response. Submissions must stay off that
-   goroutine and out of raw system calls, because [a frozen file system](frozen-file-systems.md) blocks them.
-2. Send a follower's acknowledgements before it applies entries. `Engine.Advance` sends all packets last.
-
+[thread-count.md](thread-count.md) has the work on the scheduler and its monitor.
 [applying-entries.md](applying-entries.md) has the work on batches.
