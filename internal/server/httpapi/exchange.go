@@ -60,7 +60,7 @@ var exchangePool = sync.Pool{New: func() any { return new(Exchange) }}
 // AcquireExchange returns a pooled Exchange for request. The handler must call ReleaseExchange before it returns.
 func AcquireExchange(request *fasthttp.RequestCtx) *Exchange {
 	exchange := exchangePool.Get().(*Exchange)
-	exchange.http, exchange.hasPassedQueue, exchange.scope = request, false, credentials.Scope{}
+	exchange.http, exchange.hasPassedQueue = request, false
 	return exchange
 }
 
@@ -68,7 +68,7 @@ func AcquireExchange(request *fasthttp.RequestCtx) *Exchange {
 func (front *Frontend) ReleaseExchange(exchange *Exchange) {
 	front.releaseBody(exchange)
 	front.delayUnqueuedResponse(exchange)
-	exchange.http = nil
+	exchange.http, exchange.scope = nil, credentials.Scope{}
 	exchangePool.Put(exchange)
 }
 

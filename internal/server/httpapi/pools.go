@@ -64,10 +64,11 @@ func (server *Server) handleExport(exchange *Exchange) {
 		server.refusePoolRead(exchange, code)
 		return
 	}
+	scope := exchange.scope // The lines are written after exchange has been recycled.
 	exchange.WriteLines(func(output []byte) ([]byte, error) {
 		grants, err := export.ReadGrants()
 		for index := range grants {
-			if (state == protocol.StateNone || grants[index].State == state) && isGrantInScope(exchange.scope, &grants[index]) {
+			if (state == protocol.StateNone || grants[index].State == state) && isGrantInScope(scope, &grants[index]) {
 				output = append(appendGrantStatus(output, grants[index].ID, &grants[index]), '\n')
 			}
 		}
