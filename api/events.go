@@ -21,6 +21,7 @@ const (
 	EventReleased  = "released"
 	EventExpired   = "expired"
 	EventCancelled = "cancelled"
+	EventAmended   = "amended"
 	EventAdjusted  = "adjusted"
 	EventCreated   = "created"
 	EventScheduled = "scheduled"
@@ -41,17 +42,18 @@ type Event struct {
 	// Time is by the clock of the deciding node. It is the Unix epoch if the change predates stored times.
 	Time time.Time `json:"time"`
 	Pool string    `json:"pool"`
-	// Quantity is the units that the change affects. It is signed for an adjustment.
+	// Quantity is the units that the change affects. It is signed for an adjustment and an amendment.
 	Quantity int64  `json:"quantity"`
 	GrantID  string `json:"grant_id,omitempty"`
-	// ID is that of the release, extension, adjustment or call on a pool.
+	// ID is that of the release, extension, amendment, adjustment or call on a pool.
 	ID        string `json:"id,omitempty"`
 	Reference string `json:"reference,omitempty"`
 	// PreviousState is that of the grant before the change.
 	PreviousState string `json:"previous_state,omitempty"`
 	// ExpiresAt is set in the events of a hold before its confirm.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
-	// OpensAt is that of a created pool.
+	// Parent and OpensAt are those of a created pool.
+	Parent  string    `json:"parent,omitempty"`
 	OpensAt time.Time `json:"opens_at,omitzero"`
 	// Channel is that of the grant, and Windows those of a schedule.
 	Channel string   `json:"channel,omitempty"`

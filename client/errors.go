@@ -15,7 +15,7 @@ type Error struct {
 	Detail string `json:"detail"`
 	// PendingSites names the sites that have not yet applied a saved deletion, open or close.
 	PendingSites []string `json:"pending_sites,omitempty"`
-	// Pool names the item that made a cart fail.
+	// Pool names the one of several pools that made a call fail, such as an item of a cart or a parent.
 	Pool string `json:"pool,omitempty"`
 	// Replayed is set if an earlier request saved this response.
 	Replayed bool `json:"-"`
@@ -35,8 +35,10 @@ var (
 	ErrExpired = &Error{Code: "expired"}
 	// ErrReleased means that the hold was released before it was confirmed.
 	ErrReleased = &Error{Code: "released"}
-	// ErrConfirmed means that Extend or CancelIfHeld found a confirmed grant.
+	// ErrConfirmed means that Extend, CancelIfHeld or a conditional Amend found a confirmed grant.
 	ErrConfirmed = &Error{Code: "confirmed"}
+	// ErrHeld means that a conditional Amend found a hold.
+	ErrHeld = &Error{Code: "held"}
 	// ErrIDConflict means that the id was used with other parameters.
 	ErrIDConflict = &Error{Code: "id_conflict"}
 	// ErrReleaseExceedsGrant means that the quantity is more than remains.
@@ -46,11 +48,11 @@ var (
 	ErrGrantNotFound = &Error{Code: "grant_not_found"}
 	// ErrPoolNotFound means that the pool was never created, or was deleted.
 	ErrPoolNotFound = &Error{Code: "pool_not_found"}
-	// ErrPoolExists means that the pool was created with another limit or OpensAt.
+	// ErrPoolExists means that the pool was created with another limit, Parent or OpensAt.
 	ErrPoolExists = &Error{Code: "pool_exists"}
 	// ErrPoolDeleted means that the name belonged to a deleted pool.
 	ErrPoolDeleted = &Error{Code: "pool_deleted"}
-	// ErrPoolInUse means that the pool has allocated units.
+	// ErrPoolInUse means that the pool has allocated units, or children.
 	ErrPoolInUse = &Error{Code: "pool_in_use"}
 	// ErrInvalidRequest means that a parameter is invalid. It is saved only for an excessive raise of a limit.
 	ErrInvalidRequest = &Error{Code: "invalid_request"}

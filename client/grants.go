@@ -15,6 +15,7 @@ import (
 const (
 	maxNameLength = 255
 	maxCartItems  = 16
+	maxChoices    = 32
 )
 
 // Outcome is the permanent decision for an id.
@@ -69,6 +70,10 @@ type GrantRequest struct {
 	// Items replaces Pool and Quantity with a cart of 1 to 16 distinct pools, which is granted whole or not at all.
 	// List the scarcest pool first.
 	Items []Item
+	// AnyOf replaces Pool with 1 to 32 pools in order of preference. The result has the chosen one.
+	AnyOf []string
+	// MinQuantity, if it is not 0, accepts fewer units than Quantity. The result has the granted ones.
+	MinQuantity int64
 	// TTL, if it is not 0, makes the grant a hold that expires unless it is confirmed. It is
 	// rounded up to a millisecond.
 	TTL        time.Duration
@@ -79,7 +84,7 @@ type GrantRequest struct {
 	Channel string
 }
 
-// Grant describes an id. A cart has Items instead of Pool, Quantity and Remaining, except in a pool's export, where
+// Grant describes an id. A cart or an amended grant has Items instead of Pool, Quantity and Remaining, except in a pool's export, where
 // those describe the item of that pool.
 type Grant struct {
 	ID        string  `json:"id"`
@@ -96,7 +101,7 @@ type Grant struct {
 	Channel   string    `json:"channel,omitzero"`
 	// Replayed is set if an earlier request saved this response. That may be an attempt of the same call.
 	Replayed bool `json:"replayed,omitzero"`
-	// CurrentState is set by Grant, Confirm and Extend. It differs from State if the grant has changed since the replayed call.
+	// CurrentState is set by Grant, Confirm, Extend and Amend. It differs from State if the grant has changed since the replayed call.
 	CurrentState State `json:"grant_state,omitzero"`
 }
 
@@ -136,13 +141,22 @@ type Release struct {
 func (client *Client) Grant(ctx context.Context, request GrantRequest) (Grant, error) {
 	item := startItem("grant")
 	item.addName("id", request.ID)
-	if len(request.Items) == 0 || request.Pool != "" || request.Quantity != 0 {
+	if len(request.Items)+len(request.AnyOf) == 0 || request.Pool != "" {
 		item.pool = request.Pool
 		item.addName("pool", request.Pool)
+	}
+	if len(request.AnyOf) > 0 {
+		item.addChoices(request.AnyOf)
+	}
+	if len(request.Items) == 0 || request.Quantity != 0 {
 		item.addInteger("quantity", request.Quantity)
 	}
+	if request.MinQuantity != 0 {
+		item.addInteger("min_quantity", request.MinQuantity)
+	}
 	if len(request.Items) > 0 {
-		item.addCart(request.Items)
+		item.pool = request.Items[0].Pool
+		item.addItems("items", request.Items)
 	}
 	if request.TTL != 0 {
 		item.addTTL(request.TTL)
@@ -305,13 +319,30 @@ func (call *itemCall) addDurability(durability Durability) {
 	}
 }
 
-func (call *itemCall) addCart(items []Item) {
-	if len(items) > maxCartItems {
-		call.err = makeInvalidRequestError("Items has %d elements, expected at most %d", len(items), maxCartItems)
+func (call *itemCall) addChoices(pools []string) {
+	if len(pools) > maxChoices {
+		call.err = makeInvalidRequestError("any_of has %d elements, expected at most %d", len(pools), maxChoices)
 		return
 	}
-	call.pool = items[0].Pool
-	call.addKey("items")
+	call.pool = pools[0]
+	call.addKey("any_of")
+	separator := byte('[')
+	for _, pool := range pools {
+		call.line, separator = append(call.line, separator), ','
+		call.appendName("any_of", pool)
+	}
+	call.line = append(call.line, ']')
+}
+
+// addItems omits an empty list.
+func (call *itemCall) addItems(key string, items []Item) {
+	if len(items) > maxCartItems {
+		call.err = makeInvalidRequestError("%s has %d elements, expected at most %d", key, len(items), maxCartItems)
+	}
+	if len(items) == 0 || call.err != nil {
+		return
+	}
+	call.addKey(key)
 	separator := byte('[')
 	for _, item := range items {
 		call.line = strconv.AppendInt(append(append(call.line, separator), `{"quantity":`...), item.Quantity, 10)
@@ -327,9 +358,13 @@ func (call *itemCall) addOptionalName(key, value string) {
 	}
 }
 
-// addName rejects invalid UTF-8, because replacing it would make distinct ids equal.
 func (call *itemCall) addName(key, value string) {
 	call.addKey(key)
+	call.appendName(key, value)
+}
+
+// appendName rejects invalid UTF-8, because replacing it would make distinct ids equal.
+func (call *itemCall) appendName(key, value string) {
 	var err error
 	call.line, err = jsontext.AppendQuote(call.line, value)
 	if call.err == nil && (err != nil || len(value) > maxNameLength) {

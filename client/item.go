@@ -109,6 +109,9 @@ func (client *Client) executeItem(ctx context.Context, id string, call *itemCall
 	if call.err != nil {
 		return call.err
 	}
+	if len(call.line) > maxItemSize {
+		return makeInvalidRequestError("the call has size=%d as JSON, expected at most %d bytes", len(call.line), maxItemSize)
+	}
 	shard, err := client.findShard(ctx, id)
 	if err != nil {
 		return err

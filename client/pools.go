@@ -22,8 +22,10 @@ const exportSuffix = "/grants"
 
 // Pool is a pool's status. It is at most one second stale if Complete is set.
 type Pool struct {
-	Name      string `json:"name"`
-	Limit     int64  `json:"limit"`
+	Name  string `json:"name"`
+	Limit int64  `json:"limit"`
+	// Parent is "" if the pool has none. Allocated includes the units of a pool's descendants.
+	Parent    string `json:"parent,omitzero"`
 	Allocated int64  `json:"allocated"`
 	// Held is the unconfirmed part of Allocated.
 	Held int64 `json:"held"`
@@ -51,6 +53,8 @@ type Pool struct {
 type PoolRequest struct {
 	Name  string `json:"-"`
 	Limit int64  `json:"limit"`
+	// Parent optionally names an existing pool, in which every unit of this one also counts. It never changes.
+	Parent string `json:"parent,omitzero"`
 	// SiteWeights optionally gives each site's relative part of the first distribution of rights.
 	SiteWeights map[string]int64 `json:"site_weights,omitempty"`
 	// OpensAt, unless it is zero, is the time before which grants get ErrPoolClosed.
@@ -74,7 +78,7 @@ func makePoolCall(method, pool, suffix string, input, output any, parameters ...
 }
 
 // CreatePool creates a pool. It also succeeds, with created false, if the pool was created with the
-// same limit and any given OpensAt, perhaps by an earlier attempt of this call.
+// same limit and parent, and any given OpensAt, perhaps by an earlier attempt of this call.
 func (client *Client) CreatePool(ctx context.Context, request PoolRequest) (created bool, err error) {
 	result, err := client.executeCall(ctx, makePoolCall(http.MethodPut, request.Name, "", request, &Pool{}))
 	return result.status == http.StatusCreated, err
@@ -96,7 +100,7 @@ func (client *Client) AdjustPool(ctx context.Context, adjustment Adjustment) (re
 	return isReplayed(result.header), err
 }
 
-// DeletePool deletes a pool and retires its name. Without force it returns ErrPoolInUse while units are allocated. It
+// DeletePool deletes a pool and retires its name. It returns ErrPoolInUse while the pool has children or, without force, allocated units. It
 // returns ErrPoolNotFound if the pool was never created, or another call has deleted it. Each call has its own
 // Idempotency-Key, so none of its attempts can take effect after those errors. After ErrUnavailable one still can.
 func (client *Client) DeletePool(ctx context.Context, name string, force bool) error {

@@ -136,13 +136,17 @@ func readItemHeader(item []byte) (operation, pool string) {
 		return "grant", pool
 	}
 	var header struct {
-		Operation string `json:"op"`
-		Pool      string `json:"pool"`
-		Items     []Item `json:"items"`
+		Operation string   `json:"op"`
+		Pool      string   `json:"pool"`
+		Items     []Item   `json:"items"`
+		AnyOf     []string `json:"any_of"`
 	}
 	_ = json.Unmarshal(item, &header)
 	if len(header.Items) > 0 {
 		return header.Operation, header.Items[0].Pool
+	}
+	if len(header.AnyOf) > 0 {
+		return header.Operation, header.AnyOf[0]
 	}
 	return header.Operation, header.Pool
 }

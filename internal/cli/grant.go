@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,15 +14,24 @@ import (
 )
 
 func newGrantCommand() *cobra.Command {
-	group, flags := newRemoteGroup("grant", "Create, read, confirm, extend, release and cancel grants")
+	group, flags := newRemoteGroup("grant", "Create, read, confirm, extend, amend, release and cancel grants")
 
 	var request client.GrantRequest
+	var fallbackPools []string
 	create := flags.addCommand(group, "create POOL QUANTITY [POOL QUANTITY]...", "Grant units of all the pools or of none, or hold them for --ttl", func(ctx context.Context, remote *remote, arguments []string) (err error) {
 		if request.Items, err = parseItems(arguments); err != nil {
 			return err
 		}
 		if len(request.Items) == 1 {
 			request.Pool, request.Quantity, request.Items = request.Items[0].Pool, request.Items[0].Quantity, nil
+		}
+		if len(fallbackPools) > 0 && request.Items == nil {
+			request.Pool, request.AnyOf = "", append([]string{request.Pool}, fallbackPools...)
+		} else if len(fallbackPools) > 0 {
+			return errors.New("--or takes a grant of one POOL and QUANTITY")
+		}
+		if remote.command.Flags().Changed("min-quantity") && request.MinQuantity <= 0 {
+			return fmt.Errorf("--min-quantity=%d must be positive", request.MinQuantity)
 		}
 		if remote.command.Flags().Changed("ttl") && request.TTL <= 0 {
 			return fmt.Errorf("--ttl=%s must be positive; omit it for a permanent grant", request.TTL)
@@ -38,6 +48,9 @@ func newGrantCommand() *cobra.Command {
 	create.Flags().DurationVar(&request.TTL, "ttl", 0, "hold the units for this long, unless they are confirmed")
 	create.Flags().StringVar(&request.Reference, "reference", "", "your own text, such as an order number, for reads, exports and events")
 	create.Flags().StringVar(&request.Channel, "channel", "", "the sales channel, which a pool's schedule may admit earlier")
+	create.Flags().StringArrayVar(&fallbackPools, "or", nil, "a pool to take the units from if the earlier ones have too few; can repeat")
+	create.Flags().Int64Var(&request.MinQuantity, "min-quantity", 0, "accept as few units as this")
+	addAmendCommand(group, flags)
 
 	var release client.ReleaseRequest
 	releaseCommand := flags.addCommand(group, "release ID", "Return some or all of a grant's units", func(ctx context.Context, remote *remote, arguments []string) error {

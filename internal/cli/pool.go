@@ -22,6 +22,7 @@ func newPoolCommand() *cobra.Command {
 		}
 		return createPool(ctx, remote, creation)
 	})
+	create.Flags().StringVar(&creation.Parent, "parent", "", "an existing pool in which every unit of this one also counts")
 	create.Flags().StringToInt64Var(&creation.SiteWeights, "site-weights", nil, "each site's part of the first distribution, such as fra=3,nyc=1")
 	create.Flags().TimeVar(&creation.OpensAt, "opens-at", time.Time{}, []string{time.RFC3339}, "keep the pool closed until this time, such as 2027-03-01T10:00:00+01:00")
 
@@ -90,6 +91,7 @@ func makePoolTable(pools ...client.Pool) *table {
 	for _, pool := range pools {
 		table.addRow(pool.Name, pool.Limit, pool.Allocated, pool.Held, pool.Available, pool.Complete, pool.Open, formatOpeningTime(pool.OpensAt))
 	}
+	addNonZeroColumn(table, "PARENT", pools, func(pool client.Pool) string { return pool.Parent })
 	addNonZeroColumn(table, "UNVERIFIED_EXCESS", pools, func(pool client.Pool) int64 { return pool.UnverifiedExcess })
 	addNonZeroColumn(table, "QUARANTINED", pools, func(pool client.Pool) int64 { return pool.Quarantined })
 	addNonZeroColumn(table, "AVAILABLE_BY_SITE", pools, func(pool client.Pool) string { return poolcsv.FormatSiteValues(pool.AvailableBySite) })

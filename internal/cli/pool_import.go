@@ -33,7 +33,7 @@ type poolImport struct {
 func addPoolImportCommand(group *cobra.Command, flags *remoteFlags) {
 	importer := &poolImport{flags: flags}
 	command := &cobra.Command{
-		Use: "import FILE.csv", Short: "Create the pools of a CSV file with the columns name, limit and optionally opens_at, time_zone and site_weights",
+		Use: "import FILE.csv", Short: "Create the pools of a CSV file with the columns name, limit and optionally parent, opens_at, time_zone and site_weights",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			table, err := importer.readFile(arguments[0])
@@ -80,7 +80,8 @@ func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows
 	if err != nil {
 		return fmt.Errorf("no pool was created:\n%w", err)
 	}
-	newRows, err := importer.selectNewRows(ctx, remote, rows, pools)
+	levels, err := importer.selectNewRows(ctx, remote, rows, pools)
+	newRows := slices.Concat(levels...)
 	if err != nil {
 		return fmt.Errorf("no pool was created:\n%w", err)
 	}
@@ -93,9 +94,12 @@ func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows
 		}
 		return printImportPlan(remote, newRows, len(rows)-len(newRows))
 	}
-	createdCount, err := importer.createPools(remote, newRows)
-	if err != nil {
-		return fmt.Errorf("created %d of %d new pools; the command is safe to repeat:\n%w", createdCount, len(newRows), err)
+	createdCount := 0
+	for _, level := range levels {
+		count, err := importer.createPools(remote, level)
+		if createdCount += count; err != nil {
+			return fmt.Errorf("created %d of %d new pools; the command is safe to repeat:\n%w", createdCount, len(newRows), err)
+		}
 	}
 	if err := errors.Join(schedulePools(remote, planSchedules(rows), importer.flags.timeout), placePools(remote, placements, importer.flags.timeout)); err != nil {
 		return fmt.Errorf("every pool exists, and the import %w", err)
@@ -162,8 +166,8 @@ func findPool(sortedPools []client.Pool, name string) (pool client.Pool, found b
 	return pool, found
 }
 
-// selectNewRows checks the rows against the cluster's pools, and changes nothing.
-func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, rows []poolcsv.Row, pools []client.Pool) (newRows []poolcsv.Row, err error) {
+// selectNewRows checks the rows against the cluster's pools, and changes nothing. It returns parents before their children.
+func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, rows []poolcsv.Row, pools []client.Pool) ([][]poolcsv.Row, error) {
 	deletedPools, err := listAllPools(ctx, remote, client.PoolFilter{Deleted: true})
 	if err != nil {
 		return nil, err
@@ -172,7 +176,7 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 	for _, pool := range pools {
 		existingNames = append(existingNames, pool.Name)
 	}
-	var differingRows []poolcsv.Row
+	var newRows, differingRows []poolcsv.Row
 	var conflicts []error
 	for _, row := range rows {
 		if _, isDeleted := findPool(deletedPools, row.Name); isDeleted {
@@ -194,7 +198,12 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 	if _, err = importer.createPools(remote, differingRows); !importer.allowsSimilarity {
 		err = errors.Join(err, poolcsv.CheckSimilarNames(newRows, existingNames))
 	}
-	return newRows, errors.Join(poolcsv.JoinErrors(conflicts), poolcsv.CheckReservedNames(newRows), err)
+	parents := map[string]string{}
+	for _, pool := range pools {
+		parents[pool.Name] = pool.Parent
+	}
+	levels, parentErr := poolcsv.GroupByLevel(newRows, parents)
+	return levels[:], errors.Join(poolcsv.JoinErrors(conflicts), poolcsv.CheckReservedNames(newRows), parentErr, err)
 }
 
 // makeRowConflict returns a refusal like that of the row's creation. problem continues a sentence about the name.
@@ -209,7 +218,7 @@ func (importer *poolImport) createPools(remote *remote, rows []poolcsv.Row) (int
 	progress.Do(func() {}) // Starts the first interval.
 	err := remote.callForEachPool(len(rows), importer.flags.timeout, func(ctx context.Context, connection *client.Client, index int) error {
 		row := rows[index]
-		isCreated, err := connection.CreatePool(ctx, client.PoolRequest{Name: row.Name, Limit: row.Limit, OpensAt: row.OpensAt, SiteWeights: row.SiteWeights})
+		isCreated, err := connection.CreatePool(ctx, client.PoolRequest{Name: row.Name, Limit: row.Limit, Parent: row.Parent, OpensAt: row.OpensAt, SiteWeights: row.SiteWeights})
 		switch {
 		case errors.Is(err, client.ErrPoolExists), errors.Is(err, client.ErrPoolDeleted):
 			conflicts[index] = fmt.Errorf("line %d: %w", row.Line, err)
@@ -229,6 +238,7 @@ func printImportPlan(remote *remote, newRows []poolcsv.Row, existingCount int) e
 	type plannedPool struct {
 		Name        string           `json:"name"`
 		Limit       int64            `json:"limit"`
+		Parent      string           `json:"parent,omitzero"`
 		OpensAt     time.Time        `json:"opens_at,omitzero"`
 		Windows     []client.Window  `json:"windows,omitempty"`
 		SiteWeights map[string]int64 `json:"site_weights,omitempty"`
@@ -242,9 +252,10 @@ func printImportPlan(remote *remote, newRows []poolcsv.Row, existingCount int) e
 		if row.Windows != nil {
 			row.OpensAt = time.Time{}
 		}
-		document.Pools = append(document.Pools, plannedPool{row.Name, row.Limit, row.OpensAt, row.Windows, row.SiteWeights})
+		document.Pools = append(document.Pools, plannedPool{row.Name, row.Limit, row.Parent, row.OpensAt, row.Windows, row.SiteWeights})
 		pools.addRow(row.Name, row.Limit, formatOpeningTime(row.OpensAt))
 	}
+	addNonZeroColumn(pools, "PARENT", newRows, func(row poolcsv.Row) string { return row.Parent })
 	addNonZeroColumn(pools, "WINDOWS", newRows, func(row poolcsv.Row) string { return poolcsv.FormatWindows(row.Windows) })
 	addNonZeroColumn(pools, "SITE_WEIGHTS", newRows, func(row poolcsv.Row) string { return poolcsv.FormatSiteValues(row.SiteWeights) })
 	return remote.printResult(document, pools, (&table{header: "TO_CREATE\tEXISTING"}).addRow(len(newRows), existingCount))

@@ -101,6 +101,8 @@ func selectShard(cluster *topology.Cluster, request *protocol.Request) (shard to
 		return shard, err == nil && request.ID != ""
 	case protocol.ExecutorOrigin:
 		return cluster.GetOrigin(request.Pool), true
+	case protocol.ExecutorParentOrigin:
+		return cluster.GetOrigin(protocol.GetParent(request.Query.Ancestors)), true
 	case protocol.ExecutorQueriedShard:
 		return request.Query.Shard, cluster.HasShard(request.Query.Shard)
 	default:
@@ -114,6 +116,9 @@ func (router *router) startCall(token uint64, request *protocol.Request) {
 
 func (router *router) startCallWithOptions(token uint64, request *protocol.Request, options callOptions) {
 	engine := router.engine
+	if isChildCreation(request) {
+		request = makeRegistration(*request)
+	}
 	shard, isValid := selectShard(engine.config.Cluster, request)
 	if !isValid {
 		engine.executeWithoutShard(token, request)
@@ -221,6 +226,8 @@ func (router *router) completeCall(id uint64, response *protocol.Response) {
 		current.state = callUnsent
 	case isRaise(&current.request):
 		router.advanceRaise(current, response)
+	case isChildCreation(&current.request):
+		router.advanceChildCreation(current, response)
 	default:
 		router.engine.recordRouting(current, response)
 		router.respond(current, response)

@@ -21,10 +21,11 @@ const (
 	timeZoneColumn = "timezone"
 	weightsColumn  = "siteweights"
 	windowsColumn  = "windows"
+	parentColumn   = "parent"
 )
 
 var (
-	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn, weightsColumn, windowsColumn}
+	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn, weightsColumn, windowsColumn, parentColumn}
 
 	numberLikePattern  = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
 	splitNumberPattern = regexp.MustCompile(`^\d{1,3},0\d\d$`)

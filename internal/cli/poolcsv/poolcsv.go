@@ -34,12 +34,12 @@ type Options struct {
 
 // Row is one pool. OpensAt and SiteWeights are zero if their cells are empty.
 type Row struct {
-	Line        int
-	Name        string
-	Limit       int64
-	OpensAt     time.Time
-	SiteWeights map[string]int64
-	Windows     []api.Window
+	Line         int
+	Name, Parent string
+	Limit        int64
+	OpensAt      time.Time
+	SiteWeights  map[string]int64
+	Windows      []api.Window
 }
 
 // Table is a valid file.
@@ -121,7 +121,7 @@ func (parser *rowParser) parseRow(cells []string, rowText string) (row Row, err 
 	if err := parser.checkLayout(cells, rowText); err != nil {
 		return row, err
 	}
-	row.Name = parser.getCell(cells, nameColumn)
+	row.Name, row.Parent = parser.getCell(cells, nameColumn), parser.getCell(cells, parentColumn)
 	var limitErr, timeErr, weightsErr error
 	row.Limit, limitErr = parser.options.parseLimit(parser.getCell(cells, limitColumn))
 	row.OpensAt, timeErr = parser.parseOpeningTime(parser.getCell(cells, opensAtColumn), parser.getCell(cells, timeZoneColumn))

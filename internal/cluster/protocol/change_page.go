@@ -78,6 +78,7 @@ type PoolDetails struct {
 	Sale                 SaleStatus
 	Quarantined          int64
 	Placement            *SaleCall
+	Parent               string
 }
 
 // HasFlag reports whether flag is set.
@@ -99,8 +100,8 @@ func MakePoolFigures(counters *PoolCounters, hasOrigin bool) PoolFigures {
 		Flags: PoolHasRecord | selectFlag(PoolHasOrigin, hasOrigin) | selectFlag(PoolIsDeleted, counters.Deleted) |
 			selectFlag(PoolHasRecentCredit, counters.HasRecentCredit) | selectFlag(PoolHadDetachedHandoff, counters.HadDetachedHandoff),
 	}
-	if len(known.IncludedDecreases)+len(known.UnconfirmedDecreases) > 0 || counters.Sale != (SaleStatus{}) || counters.Quarantined != 0 || counters.Placement != nil {
-		figures.Details = &PoolDetails{known.IncludedDecreases, known.UnconfirmedDecreases, counters.Sale, counters.Quarantined, counters.Placement}
+	if len(known.IncludedDecreases)+len(known.UnconfirmedDecreases) > 0 || counters.Sale != (SaleStatus{}) || counters.Quarantined != 0 || counters.Placement != nil || counters.Parent != "" {
+		figures.Details = &PoolDetails{known.IncludedDecreases, known.UnconfirmedDecreases, counters.Sale, counters.Quarantined, counters.Placement, counters.Parent}
 	}
 	return figures
 }
@@ -114,7 +115,7 @@ func (figures *PoolFigures) GetCounters() PoolCounters {
 	}
 	if details := figures.Details; details != nil {
 		counters.KnownLimit.IncludedDecreases, counters.KnownLimit.UnconfirmedDecreases = details.IncludedDecreases, details.UnconfirmedDecreases
-		counters.Sale, counters.Quarantined, counters.Placement = details.Sale, details.Quarantined, details.Placement
+		counters.Sale, counters.Quarantined, counters.Placement, counters.Parent = details.Sale, details.Quarantined, details.Placement, details.Parent
 	}
 	return counters
 }

@@ -243,8 +243,8 @@ func (z *ChangePosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolDetails) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IncludedDecreases)))
 	for za0001 := range z.IncludedDecreases {
 		o, err = z.IncludedDecreases[za0001].MarshalMsg(o)
@@ -276,6 +276,7 @@ func (z *PoolDetails) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendString(o, z.Parent)
 	return
 }
 
@@ -373,6 +374,14 @@ func (z *PoolDetails) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Parent, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -401,6 +410,7 @@ func (z *PoolDetails) Msgsize() (s int) {
 	} else {
 		s += z.Placement.Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(z.Parent)
 	return
 }
 

@@ -20,12 +20,14 @@ const (
 	EventOpened    EventType = 12
 	EventClosed    EventType = 13
 	EventDeleted   EventType = 14
+	EventAmended   EventType = 15 // Its quantity is signed.
 )
 
 var eventTypeNames = [1 << 8]string{
 	EventGranted: "granted", EventHeld: "held", EventConfirmed: "confirmed", EventExtended: "extended",
 	EventReleased: "released", EventExpired: "expired", EventCancelled: "cancelled", EventAdjusted: "adjusted",
 	EventPurged: "purged", EventCreated: "created", EventScheduled: "scheduled", EventOpened: "opened", EventClosed: "closed", EventDeleted: "deleted",
+	EventAmended: "amended",
 }
 
 // String returns the name in the HTTP API.

@@ -31,6 +31,8 @@ type Event struct {
 	PreviousState      State
 	// Sale is in force after a lifecycle event.
 	Sale SaleStatus
+	// Parent is that of a created pool.
+	Parent string
 }
 
 // EventPage is the response to OperationReadEvents.

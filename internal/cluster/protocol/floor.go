@@ -18,7 +18,7 @@ func (floor Floor) Add(other Floor) Floor {
 	return Floor{
 		Count: floor.Count + other.Count, HasOrigin: floor.HasOrigin || other.HasOrigin,
 		Sites: floor.Sites | other.Sites, RequiredSites: floor.RequiredSites | other.RequiredSites,
-		Sale: floor.Sale.Merge(other.Sale),
+		Sale: floor.Sale.Merge(other.Sale), HasParent: floor.HasParent || other.HasParent,
 	}
 }
 

@@ -356,6 +356,8 @@ type Floor struct {
 	Sites, RequiredSites SiteSet
 	// Sale is the origin's, if HasOrigin is set.
 	Sale SaleStatus
+	// HasParent is the origin's too. A shard without a part of the pool needs it to name the pool in a refusal.
+	HasParent bool
 }
 
 // SiteSet has one bit for each of the first 64 sites.

@@ -861,8 +861,8 @@ func (z *Envelope) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Floor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.Count)
 	o = msgp.AppendBool(o, z.HasOrigin)
 	o = msgp.AppendUint64(o, uint64(z.Sites))
@@ -872,6 +872,7 @@ func (z *Floor) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Sale")
 		return
 	}
+	o = msgp.AppendBool(o, z.HasParent)
 	return
 }
 
@@ -932,6 +933,14 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasParent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasParent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -946,7 +955,7 @@ func (z *Floor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Floor) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Sale.Msgsize()
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Sale.Msgsize() + msgp.BoolSize
 	return
 }
 

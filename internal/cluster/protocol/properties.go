@@ -8,6 +8,7 @@ const (
 	ExecutorNone         Executor = iota // The operation is unknown, or internal to a shard.
 	ExecutorHome                         // The home shard of Request.ID.
 	ExecutorOrigin                       // The origin of Request.Pool.
+	ExecutorParentOrigin                 // The origin of the first of Query.Ancestors.
 	ExecutorQueriedShard                 // Query.Shard.
 )
 
@@ -25,6 +26,9 @@ var operationProperties = [1 << 8]OperationProperties{
 	OperationRelease:       {Executor: ExecutorHome},
 	OperationCancel:        {Executor: ExecutorHome},
 	OperationExtend:        {Executor: ExecutorHome},
+	OperationAmend:         {Executor: ExecutorHome},
+	OperationRegisterChild: {Executor: ExecutorParentOrigin, RequiresQuery: true},
+	OperationRejectChild:   {Executor: ExecutorParentOrigin, RequiresQuery: true},
 	OperationAdjust:        {Executor: ExecutorHome},
 	OperationCreatePool:    {Executor: ExecutorOrigin},
 	OperationDeletePool:    {Executor: ExecutorOrigin, RequiresQuery: true},
@@ -44,6 +48,11 @@ var operationProperties = [1 << 8]OperationProperties{
 
 // GetProperties returns the zero value for an operation that is unknown, or internal to a shard.
 func (operation Operation) GetProperties() OperationProperties { return operationProperties[operation] }
+
+// IsSale reports whether the operation allocates free units to a grant.
+func (operation Operation) IsSale() bool {
+	return operation == OperationGrant || operation == OperationAmend
+}
 
 var retryableCodes = [1 << 8]bool{
 	CodeRightsUnreachable: true, CodeHomeUnreachable: true, CodeOverloaded: true, CodeTimeout: true, CodeRecovering: true, CodeCopyUnreachable: true,

@@ -178,6 +178,10 @@ type Import struct {
 	ID         string
 	Calls      []ImportedCall
 	HoldAction HoldAction
+	// Lineages lists each pool of Calls that has a parent, followed by its ancestors. The shard may know none of them.
+	Lineages [][]string
+	// OmitsParents is set for the grant of a surplus, since each ancestor has its own.
+	OmitsParents bool
 }
 
 // ImportedCall is a write, and what its response says about its effect.

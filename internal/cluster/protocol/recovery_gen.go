@@ -43,8 +43,8 @@ func (z HoldAction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
 	for za0001 := range z.Calls {
@@ -66,6 +66,14 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.HoldAction))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lineages)))
+	for za0002 := range z.Lineages {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Lineages[za0002])))
+		for za0003 := range z.Lineages[za0002] {
+			o = msgp.AppendString(o, z.Lineages[za0002][za0003])
+		}
+	}
+	o = msgp.AppendBool(o, z.OmitsParents)
 	return
 }
 
@@ -160,6 +168,56 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineages")
+			return
+		}
+		if zb0005 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Lineages) >= int(zb0005) {
+			z.Lineages = (z.Lineages)[:zb0005]
+		} else {
+			z.Lineages = make([][]string, zb0005)
+		}
+		for za0002 := range z.Lineages {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineages", za0002)
+				return
+			}
+			if zb0006 > z5bbecee9limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lineages[za0002]) >= int(zb0006) {
+				z.Lineages[za0002] = (z.Lineages[za0002])[:zb0006]
+			} else {
+				z.Lineages[za0002] = make([]string, zb0006)
+			}
+			for za0003 := range z.Lineages[za0002] {
+				z.Lineages[za0002][za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lineages", za0002, za0003)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OmitsParents, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmitsParents")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -183,7 +241,14 @@ func (z *Import) Msgsize() (s int) {
 			s += z.Calls[za0001].Response.Msgsize()
 		}
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Lineages {
+		s += msgp.ArrayHeaderSize
+		for za0003 := range z.Lineages[za0002] {
+			s += msgp.StringPrefixSize + len(z.Lineages[za0002][za0003])
+		}
+	}
+	s += msgp.BoolSize
 	return
 }
 

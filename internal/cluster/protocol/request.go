@@ -29,7 +29,7 @@ const (
 	OperationRelease       Operation = 4  // ID, ReleaseID ("" is the implicit id), Pool ("" for all), Quantity (0 for all)
 	OperationCancel        Operation = 5  // ID, IfHeld
 	OperationAdjust        Operation = 6  // ID, Pool, Quantity (the signed delta)
-	OperationCreatePool    Operation = 7  // Pool, Quantity (the limit), Query.SiteWeights and Query.OpensAtMillis (optional)
+	OperationCreatePool    Operation = 7  // Pool, Quantity (the limit), Query.SiteWeights, Query.OpensAtMillis and Query.Ancestors (optional)
 	OperationDeletePool    Operation = 8  // Pool, Query.Force, Query.DeletionKey, Query.Rejection
 	OperationReadPools     Operation = 9  // Query.Shard, Query.Pools, Query.Cursor, Query.IncludeLinks
 	OperationListGrants    Operation = 10 // Query.Shard, Pool, Query.Cursor
@@ -39,10 +39,13 @@ const (
 	OperationExpire        Operation = 14 // Internal to a shard: ID.
 	OperationUnclaim       Operation = 15 // Internal third step of a raise that the origin rejected: ID, Query.Claim, Query.ClaimCallID, Query.Rejection.
 	OperationExtend        Operation = 17 // ID, ReleaseID (the id of the extension), TTLMillis
+	OperationAmend         Operation = 18 // ID, ReleaseID (the id of the amendment), Cart
 	OperationOpenPool      Operation = 20 // Pool, Query.Shard, Query.SaleCallID
 	OperationClosePool     Operation = 21 // Pool, Query.Shard, Query.SaleCallID
 	OperationPlacePool     Operation = 22 // Pool, Query.Shard, Query.SaleCallID, Query.SiteWeights (empty for automatic placement)
 	OperationSchedulePool  Operation = 23 // Pool, Query.Shard, Query.SaleCallID, Query.Windows
+	OperationRegisterChild Operation = 26 // Internal first step of a child's creation: Pool, Query.Ancestors.
+	OperationRejectChild   Operation = 27 // Internal third step, if the pool has another parent: Pool, Query.Ancestors.
 	OperationReadEvents    Operation = 30 // Query.Shard, Query.Position, Query.PageSize; executed by the shard's node
 	OperationVerifyRaise   Operation = 31 // ID, Pool, Query.Claim of an unverified Event; executed by the origin's node
 	OperationReadChanges   Operation = 35 // Query.Shard, Query.Since
@@ -60,7 +63,7 @@ type Request struct {
 	Quantity  int64
 	TTLMillis int64
 	Query     *Query
-	// Cart is set for a grant over several pools. Pool then only selects the item that Response.Routing describes.
+	// Cart is set for a grant over several pools, a choice or an amendment. Pool then only selects the item that Response.Routing describes.
 	Cart *Cart
 	// IfHeld makes a cancel leave a confirmed grant as it is.
 	IfHeld bool
@@ -93,13 +96,35 @@ func (request *Request) ListItems() []Item {
 	return []Item{{Pool: request.Pool, Quantity: request.Quantity}}
 }
 
-// MaxCartItems is the largest number of pools in one grant.
-const MaxCartItems = 16
+// IsChoice reports whether the request is a grant that takes one of its items.
+func (request *Request) IsChoice() bool { return request.Cart != nil && request.Cart.MinQuantity > 0 }
+
+// GetAncestors returns those of the pool that the request creates.
+func (request *Request) GetAncestors() []string {
+	if request.Query == nil {
+		return nil
+	}
+	return request.Query.Ancestors
+}
+
+const (
+	// MaxCartItems is the largest number of pools that a grant and its amendments name.
+	MaxCartItems = 16
+	// MaxChoices is the largest number of pools from which a grant chooses.
+	MaxChoices = 32
+	// MaxPoolLevels counts a pool and its ancestors.
+	MaxPoolLevels = 3
+)
 
 // Cart holds the items of a grant over several pools.
 type Cart struct {
-	// Items have distinct pools, in ascending order.
+	// Items have distinct pools, in ascending order. An amendment's quantities are signed. A choice's are equal, and its
+	// items are in the order of preference.
 	Items []Item
+	// MinQuantity is set in a choice.
+	MinQuantity int64
+	// RequiredState is the condition of an amendment, or StateNone.
+	RequiredState State
 }
 
 // Item is a grant's part of one pool. A request has no Remaining.
@@ -145,6 +170,8 @@ type Query struct {
 	ClaimRecoveryNumber uint32
 	// Since requests a page of changes.
 	Since *ChangePosition
+	// Ancestors starts with the parent. A client sets only that, and the router adds the others.
+	Ancestors []string
 }
 
 // Code is the result of a Request.
@@ -178,6 +205,11 @@ const (
 	CodePoolClosed          Code = 24 // It is not saved, so another copy of the request can be granted later.
 	CodeTooManySaleCalls    Code = 25
 	CodeOutOfScope          Code = 26 // The id's grant is outside Request.Scope. It is not saved.
+	CodeOtherParent         Code = 30 // The pool exists with another parent, or with none.
+	CodePoolHasChildren     Code = 31
+	CodeTooManyLevels       Code = 32
+	CodeOrderTooLarge       Code = 33 // An amendment would exceed MaxCartItems, or make an item's quantity exceed MaxUnits.
+	CodeHeld                Code = 34 // An amendment that requires a confirmed grant found a hold.
 	CodeRecovering          Code = 40 // The result depends on commits that may be lost, until the settlement.
 	CodeCopyUnreachable     Code = 50 // A request with IsRemote is decided, but no other site has synced its result.
 	CodeSingleSite          Code = 51 // A request has IsRemote in a cluster of one site.
@@ -193,7 +225,8 @@ type Response struct {
 	// Claim is set by the first step of a raise. It is the number of the id's earlier, rejected claims.
 	Claim uint32
 	// Grant is set by get, confirm, extend and cancel. A grant sets only Outcome and ExpiresAtMillis, as first
-	// decided, and a release only Remaining. If one pool has made a cart fail, Pool names it.
+	// decided, and a release only Remaining. A granted choice also sets Pool and Quantity. If one of several pools
+	// has made a call fail, Pool names it.
 	Grant Grant
 	// Released is the number of units that a release returned.
 	Released int64
@@ -269,6 +302,8 @@ type Report struct {
 	Recovery   *RecoveryReport
 	// Changes is set if Query.Since is.
 	Changes *ChangePage
+	// Ancestors is the response to OperationRegisterChild.
+	Ancestors []string
 }
 
 // AuditSum is the audit of one pool on a set of shards. The sums of disjoint sets can be added.
@@ -335,6 +370,7 @@ type PoolCounters struct {
 	Quarantined int64
 	// Placement is the placement call in force, or nil.
 	Placement *SaleCall
+	Parent    string
 }
 
 // RecentCreditInterval exceeds the usual time between the first and the last reading in a sum of PoolCounters.

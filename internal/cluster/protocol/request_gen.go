@@ -225,8 +225,8 @@ func (z *AuditSum) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Cart) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Items)))
 	for za0001 := range z.Items {
 		// array header, size 3
@@ -235,6 +235,8 @@ func (z *Cart) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Items[za0001].Quantity)
 		o = msgp.AppendInt64(o, z.Items[za0001].Remaining)
 	}
+	o = msgp.AppendInt64(o, z.MinQuantity)
+	o = msgp.AppendUint8(o, uint8(z.RequiredState))
 	return
 }
 
@@ -306,6 +308,26 @@ func (z *Cart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MinQuantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinQuantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequiredState")
+				return
+			}
+			z.RequiredState = State(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -324,6 +346,7 @@ func (z *Cart) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += 1 + msgp.StringPrefixSize + len(z.Items[za0001].Pool) + msgp.Int64Size + msgp.Int64Size
 	}
+	s += msgp.Int64Size + msgp.Uint8Size
 	return
 }
 
@@ -370,15 +393,10 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Cart == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 1
-		o = append(o, 0x91)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Cart.Items)))
-		for za0001 := range z.Cart.Items {
-			// array header, size 3
-			o = append(o, 0x93)
-			o = msgp.AppendString(o, z.Cart.Items[za0001].Pool)
-			o = msgp.AppendInt64(o, z.Cart.Items[za0001].Quantity)
-			o = msgp.AppendInt64(o, z.Cart.Items[za0001].Remaining)
+		o, err = z.Cart.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cart")
+			return
 		}
 	}
 	o = msgp.AppendString(o, z.Reference)
@@ -469,79 +487,10 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Cart == nil {
 				z.Cart = new(Cart)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Cart.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Cart")
 				return
-			}
-			for zb0004 > 0 {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Cart", "Items")
-					return
-				}
-				if zb0005 > za023cff4limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Cart.Items) >= int(zb0005) {
-					z.Cart.Items = (z.Cart.Items)[:zb0005]
-				} else {
-					z.Cart.Items = make([]Item, zb0005)
-				}
-				for za0001 := range z.Cart.Items {
-					var zb0006 uint32
-					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Cart", "Items", za0001)
-						return
-					}
-					for zb0006 > 0 {
-						z.Cart.Items[za0001].Pool, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Cart", "Items", za0001, "Pool")
-							return
-						}
-						if zb0006--; zb0006 == 0 {
-							break
-						}
-						z.Cart.Items[za0001].Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Cart", "Items", za0001, "Quantity")
-							return
-						}
-						if zb0006--; zb0006 == 0 {
-							break
-						}
-						z.Cart.Items[za0001].Remaining, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Cart", "Items", za0001, "Remaining")
-							return
-						}
-						if zb0006--; zb0006 == 0 {
-							break
-						}
-						for ; zb0006 > 0; zb0006-- {
-							bts, err = msgp.Skip(bts)
-							if err != nil {
-								err = msgp.WrapError(err)
-								return
-							}
-						}
-					}
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -581,10 +530,7 @@ func (z *Grant) Msgsize() (s int) {
 	if z.Cart == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.ArrayHeaderSize
-		for za0001 := range z.Cart.Items {
-			s += 1 + msgp.StringPrefixSize + len(z.Cart.Items[za0001].Pool) + msgp.Int64Size + msgp.Int64Size
-		}
+		s += z.Cart.Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel)
 	return
@@ -900,8 +846,8 @@ func (z Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Decreased)
@@ -943,6 +889,7 @@ func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendString(o, z.Parent)
 	return
 }
 
@@ -1165,6 +1112,14 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Parent, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1185,14 +1140,15 @@ func (z *PoolCounters) Msgsize() (s int) {
 	} else {
 		s += z.Placement.Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(z.Parent)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -1242,6 +1198,10 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Since")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ancestors)))
+	for za0004 := range z.Ancestors {
+		o = msgp.AppendString(o, z.Ancestors[za0004])
 	}
 	return
 }
@@ -1504,6 +1464,31 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ancestors")
+			return
+		}
+		if zb0007 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ancestors) >= int(zb0007) {
+			z.Ancestors = (z.Ancestors)[:zb0007]
+		} else {
+			z.Ancestors = make([]string, zb0007)
+		}
+		for za0004 := range z.Ancestors {
+			z.Ancestors[za0004], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ancestors", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1538,14 +1523,18 @@ func (z *Query) Msgsize() (s int) {
 	} else {
 		s += z.Since.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Ancestors {
+		s += msgp.StringPrefixSize + len(z.Ancestors[za0004])
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
 		o, err = z.Pools[za0001].MarshalMsg(o)
@@ -1603,6 +1592,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Changes")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ancestors)))
+	for za0005 := range z.Ancestors {
+		o = msgp.AppendString(o, z.Ancestors[za0005])
 	}
 	return
 }
@@ -1797,6 +1790,31 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ancestors")
+			return
+		}
+		if zb0006 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ancestors) >= int(zb0006) {
+			z.Ancestors = (z.Ancestors)[:zb0006]
+		} else {
+			z.Ancestors = make([]string, zb0006)
+		}
+		for za0005 := range z.Ancestors {
+			z.Ancestors[za0005], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ancestors", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1843,6 +1861,10 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.Changes.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Ancestors {
+		s += msgp.StringPrefixSize + len(z.Ancestors[za0005])
+	}
 	return
 }
 
@@ -1869,15 +1891,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Cart == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 1
-		o = append(o, 0x91)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Cart.Items)))
-		for za0001 := range z.Cart.Items {
-			// array header, size 3
-			o = append(o, 0x93)
-			o = msgp.AppendString(o, z.Cart.Items[za0001].Pool)
-			o = msgp.AppendInt64(o, z.Cart.Items[za0001].Quantity)
-			o = msgp.AppendInt64(o, z.Cart.Items[za0001].Remaining)
+		o, err = z.Cart.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cart")
+			return
 		}
 	}
 	o = msgp.AppendBool(o, z.IfHeld)
@@ -1985,79 +2002,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Cart == nil {
 				z.Cart = new(Cart)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Cart.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Cart")
 				return
-			}
-			for zb0003 > 0 {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Cart", "Items")
-					return
-				}
-				if zb0004 > za023cff4limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Cart.Items) >= int(zb0004) {
-					z.Cart.Items = (z.Cart.Items)[:zb0004]
-				} else {
-					z.Cart.Items = make([]Item, zb0004)
-				}
-				for za0001 := range z.Cart.Items {
-					var zb0005 uint32
-					zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Cart", "Items", za0001)
-						return
-					}
-					for zb0005 > 0 {
-						z.Cart.Items[za0001].Pool, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Cart", "Items", za0001, "Pool")
-							return
-						}
-						if zb0005--; zb0005 == 0 {
-							break
-						}
-						z.Cart.Items[za0001].Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Cart", "Items", za0001, "Quantity")
-							return
-						}
-						if zb0005--; zb0005 == 0 {
-							break
-						}
-						z.Cart.Items[za0001].Remaining, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Cart", "Items", za0001, "Remaining")
-							return
-						}
-						if zb0005--; zb0005 == 0 {
-							break
-						}
-						for ; zb0005 > 0; zb0005-- {
-							bts, err = msgp.Skip(bts)
-							if err != nil {
-								err = msgp.WrapError(err)
-								return
-							}
-						}
-					}
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2105,19 +2053,19 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Scope == nil {
 				z.Scope = new(GrantScope)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Scope")
 				return
 			}
-			for zb0006 > 0 {
+			for zb0003 > 0 {
 				z.Scope.PoolPrefix, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Scope", "PoolPrefix")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				z.Scope.Channel, bts, err = msgp.ReadStringBytes(bts)
@@ -2125,10 +2073,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Scope", "Channel")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -2163,10 +2111,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.Cart == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.ArrayHeaderSize
-		for za0001 := range z.Cart.Items {
-			s += 1 + msgp.StringPrefixSize + len(z.Cart.Items[za0001].Pool) + msgp.Int64Size + msgp.Int64Size
-		}
+		s += z.Cart.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel)
 	if z.Scope == nil {

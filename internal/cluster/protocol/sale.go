@@ -30,6 +30,24 @@ type Sale struct {
 	Calls []SaleCall
 	// RefusedIDHashes are those of the calls that got CodePoolNotFound before the creation. The list never changes after it.
 	RefusedIDHashes [][16]byte
+	// Ancestors starts with the parent, and never changes: see spec/orders.md.
+	Ancestors []string
+}
+
+// GetAncestors accepts a nil Sale.
+func (sale *Sale) GetAncestors() []string {
+	if sale == nil {
+		return nil
+	}
+	return sale.Ancestors
+}
+
+// GetParent returns the first of ancestors, or "".
+func GetParent(ancestors []string) string {
+	if len(ancestors) == 0 {
+		return ""
+	}
+	return ancestors[0]
 }
 
 // SaleCall is an open, close, schedule or placement call. Its stamp is TimeMillis and Shard.

@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Sale) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.OpensAtMillis)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
 	for za0001 := range z.Calls {
@@ -29,6 +29,10 @@ func (z *Sale) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedIDHashes)))
 	for za0002 := range z.RefusedIDHashes {
 		o = msgp.AppendBytes(o, (z.RefusedIDHashes[za0002])[:])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ancestors)))
+	for za0004 := range z.Ancestors {
+		o = msgp.AppendString(o, z.Ancestors[za0004])
 	}
 	return
 }
@@ -100,6 +104,31 @@ func (z *Sale) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ancestors")
+			return
+		}
+		if zb0004 > z9f1b02cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ancestors) >= int(zb0004) {
+			z.Ancestors = (z.Ancestors)[:zb0004]
+		} else {
+			z.Ancestors = make([]string, zb0004)
+		}
+		for za0004 := range z.Ancestors {
+			z.Ancestors[za0004], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ancestors", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -118,7 +147,10 @@ func (z *Sale) Msgsize() (s int) {
 	for za0001 := range z.Calls {
 		s += z.Calls[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.RefusedIDHashes) * (16 * (msgp.ByteSize)))
+	s += msgp.ArrayHeaderSize + (len(z.RefusedIDHashes) * (16 * (msgp.ByteSize))) + msgp.ArrayHeaderSize
+	for za0004 := range z.Ancestors {
+		s += msgp.StringPrefixSize + len(z.Ancestors[za0004])
+	}
 	return
 }
 

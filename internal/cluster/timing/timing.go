@@ -46,6 +46,8 @@ const (
 	LeaseRenewalMargin = 750 * time.Millisecond
 	// GatherTimeout covers a recall from another site and the reports that follow it.
 	GatherTimeout = 400 * time.Millisecond
+	// ChoiceWaitTime is how long a choice waits for the pool and the quantity that it prefers.
+	ChoiceWaitTime = 250 * time.Millisecond
 	// ReleaseTimeBudget is the time within which a release should finish, its search and its invalidation included.
 	ReleaseTimeBudget = 310 * time.Millisecond
 	// MaxReservationTime is how long a request that could be refused waits for a release instead.
@@ -67,6 +69,7 @@ func Validate() error {
 		RequireBelow(LeaseDuration+SiteRoundTrip, MaxProgressTime, "an unreachable holder would delay an expiry for too long"),
 		RequireBelow(MaxInvalidationPause+ReleaseTimeBudget, MaxProgressTime, "a pause would delay an expiry for too long"),
 		RequireBelow(2*SiteRoundTrip, GatherTimeout, "a request would get rights_unreachable while its units are on their way"),
+		RequireBelow(SiteRoundTrip, ChoiceWaitTime, "a choice would skip a pool whose units are in another site"),
 		RequireBelow(ReleaseTimeBudget, MaxReservationTime, "a request would stop waiting for the release that it has reserved"),
 		RequireBelow(MaxReservationTime, StarvationTime, "a request would pause the invalidation that it waits for"),
 		RequireBelow(StarvationTime+MaxInvalidationPause, ShardCallTimeout, "a request would time out during its own pause"),

@@ -14,8 +14,12 @@ type call struct {
 	request   protocol.Request
 	arrivedAt time.Duration
 	// cart is set while a grant over several pools is parked.
-	cart     *cart
-	isParked bool
+	cart *cart
+	// choice lasts through the restarts of its call.
+	choice *choice
+	// amendment is set while one waits for its additions.
+	amendment *amendment
+	isParked  bool
 	// isInternal is set if the call has no caller.
 	isInternal bool
 	// isOnDemand is set on an expiry that a client's call has started.
@@ -63,6 +67,11 @@ func (calls *callTable) completeWithCode(current *call, code protocol.Code) {
 
 // failForPool completes a call without an outcome, and names the pool that is the reason.
 func (calls *callTable) failForPool(current *call, pool *pool, code protocol.Code) {
+	if current.choice != nil && current.isParked && code == protocol.CodePoolNotFound {
+		current.choice.missingPools = append(current.choice.missingPools, pool.name)
+		calls.restartCall(current)
+		return
+	}
 	calls.completeCall(current, &protocol.Response{Code: code, Grant: protocol.Grant{Pool: pool.name}})
 }
 

@@ -49,10 +49,10 @@ func (cart *cart) isContended(now, age time.Duration) bool {
 	return scarceCount > 1
 }
 
-// acquireCart decides a new cart, or makes it wait.
-func (decider *decider) acquireCart(current *call) {
+// acquireCart decides a call that needs the units of several pools, or makes it wait.
+func (decider *decider) acquireCart(current *call, needed []protocol.Item) {
 	now, items := decider.now.Monotonic, make([]cartItem, 0, protocol.MaxCartItems)
-	for _, item := range current.request.Cart.Items {
+	for _, item := range needed {
 		pool := decider.pools.touchPool(item.Pool)
 		if decider.isAbsent(pool) {
 			decider.calls.failForPool(current, pool, protocol.CodePoolNotFound)
@@ -67,7 +67,7 @@ func (decider *decider) acquireCart(current *call) {
 	for _, item := range items {
 		item.pool.rights.RecordAttempt(now)
 	}
-	if index := slices.IndexFunc(items, func(item cartItem) bool { return decider.isClosed(item.pool, current.request.Channel) }); index >= 0 {
+	if index := slices.IndexFunc(items, func(item cartItem) bool { return decider.isClosed(item.pool, current.getChannel()) }); index >= 0 {
 		decider.rejectAsClosed(items[index].pool, current)
 		return
 	}
@@ -83,20 +83,17 @@ func (decider *decider) acquireCart(current *call) {
 	}
 }
 
-// recordCartDemand counts a cart once it is decided. One that a pool has refused is no demand for its other pools, whose
-// rights would leave other sites for no sale.
+// recordCartDemand counts a cart once it is granted.
 func (decider *decider) recordCartDemand(record *ledger.Record) {
-	for _, item := range record.Items {
-		if record.ShortPool == "" || record.ShortPool == item.Pool {
-			decider.pools.touchPool(item.Pool).rights.RecordDemand(decider.now.Monotonic, item.Quantity)
-		}
+	for item := range record.RangeItems {
+		decider.pools.touchPool(item.Pool).rights.RecordDemand(decider.now.Monotonic, item.Remaining)
 	}
 }
 
-func (decider *decider) parkCart(slotOwner *pool, current *call, items []cartItem) {
-	parked := decider.calls.parkCall(slotOwner, current)
-	if parked == nil {
-		return
+// parkCart returns nil if it has rejected the call.
+func (decider *decider) parkCart(slotOwner *pool, current *call, items []cartItem) (parked *call) {
+	if parked = decider.calls.parkCall(slotOwner, current); parked == nil {
+		return nil
 	}
 	parked.cart = &cart{items: append([]cartItem(nil), items...)} // slices.Clone would move the items of every cart to the heap.
 	for index, item := range items {
@@ -104,6 +101,7 @@ func (decider *decider) parkCart(slotOwner *pool, current *call, items []cartIte
 		parked.cart.items[index].isObtainable = item.pool.rights.Account != nil && !item.pool.rights.IsOversized(item.units)
 		parked.cart.items[index].waiter = decider.addWaiter(item.pool, parked, index)
 	}
+	return parked
 }
 
 func (decider *decider) setObtainable(waiter *waiter, isObtainable bool) {

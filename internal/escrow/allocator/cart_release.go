@@ -1,21 +1,21 @@
 package allocator
 
 import (
-	"cmp"
 	"slices"
 
-	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
 // "Returning a cart" in spec/carts.md.
 
-// cartRelease is a release, cancel or expiry of a cart. Each item is a decrement of its own pool, and the last completes the call.
+// cartRelease is a release, cancel or expiry of a cart, or the removals of an amendment. Each item is a decrement of its own pool, and the last completes the call.
 type cartRelease struct {
 	record ledger.Record
-	// units is what it returns in all, and pendingUnits the part whose decrements still wait.
+	// units is what the response reports, and pendingUnits the sum of the decrements that still wait.
 	units, pendingUnits int64
+	// hasEffect is set once an item is returned, or an amendment is saved.
+	hasEffect bool
 	// waitingItems each hold a slot of their pool. One of those is the slot of the call.
 	waitingItems []waitingItem
 }
@@ -27,51 +27,61 @@ type waitingItem struct {
 
 // mayHaveEffect reports whether an item is returned or handed off.
 func (cart *cartRelease) mayHaveEffect() bool {
-	return cart.pendingUnits < cart.units || slices.ContainsFunc(cart.waitingItems, func(item waitingItem) bool { return item.handoff != nil })
+	return cart.hasEffect || slices.ContainsFunc(cart.waitingItems, func(item waitingItem) bool { return item.handoff != nil })
 }
 
 // planItemDecrements returns the decrements that a call on a cart still needs, and their pools.
-func (releaser *releaser) planItemDecrements(request *protocol.Request, record *ledger.Record, units int64) (pools []*pool, decrements []*decrement) {
-	cart := &cartRelease{record: *record, units: units}
-	for _, item := range record.Items {
-		if item.Remaining > 0 && (request.Pool == "" || request.Pool == item.Pool) {
-			planned := &decrement{units: cmp.Or(request.Quantity, item.Remaining), cart: cart}
-			pools, decrements = append(pools, releaser.pools.touchPool(item.Pool)), append(decrements, planned)
-			cart.pendingUnits += planned.units
+func (releaser *releaser) planItemDecrements(request *protocol.Request, cart *cartRelease) (pools []*pool, decrements []*decrement) {
+	cart.hasEffect = cart.hasEffect || request.Operation == protocol.OperationAmend
+	for index, units := range cart.record.ListReturnedUnits(request) {
+		if units > 0 {
+			pools, decrements = append(pools, releaser.pools.touchPool(cart.record.Items[index].Pool)), append(decrements, &decrement{units: units, cart: cart})
+			cart.pendingUnits += units
 		}
 	}
 	return pools, decrements
 }
 
-// releaseItems is releaseUnits for a cart. If an item has to wait, the intent commits with the first that does not.
-func (releaser *releaser) releaseItems(current *call, record *ledger.Record, units int64) {
-	request := &current.request
-	pools, decrements := releaser.planItemDecrements(request, record, units)
-	mustWait := func(index int) bool {
-		return !pools[index].rights.Account.IsDeleted() && !releaser.fitsInSlack(pools[index], decrements[index].units, request.Operation)
+func (releaser *releaser) mustItemWait(current *call, pool *pool, units int64) bool {
+	return !pool.rights.Account.IsDeleted() && !releaser.fitsInSlack(pool, units, current.request.Operation)
+}
+
+// admitItemReturn rejects the call and returns false if units would have to wait in pool, and find no slot.
+func (releaser *releaser) admitItemReturn(current *call, pool *pool, units int64) bool {
+	isRejected := releaser.mustItemWait(current, pool, units) && (!releaser.calls.canPark(pool, current) || releaser.calls.slots.overflow.GetCount(pool) > 0)
+	if isRejected {
+		releaser.calls.rejectCall(pool, current)
 	}
-	var slotOwner *pool
-	for index, pool := range pools {
-		if !mustWait(index) {
-			continue
-		}
-		if slotOwner = pool; !releaser.calls.canPark(pool, current) || releaser.calls.slots.overflow.GetCount(pool) > 0 {
-			releaser.calls.rejectCall(pool, current)
+	return !isRejected
+}
+
+// releaseItems is releaseUnits for a cart.
+func (releaser *releaser) releaseItems(current *call, record *ledger.Record, units int64) {
+	for index, itemUnits := range record.ListReturnedUnits(&current.request) {
+		if itemUnits > 0 && !releaser.admitItemReturn(current, releaser.pools.touchPool(record.Items[index].Pool), itemUnits) {
 			return
 		}
 	}
-	owner := new(*current)
-	if slotOwner != nil {
-		owner = releaser.calls.parkWithoutLimit(slotOwner, current)
-		if !failpoint.IsEnabled("cart_release_intent_not_saved") {
-			releaser.ledger.BeginCartRelease(request.ID, &ledger.CartReleaseRow{
-				Operation: request.Operation, ReleaseID: request.ReleaseID, Pool: request.Pool, Quantity: request.Quantity, Units: units,
-			})
+	releaser.startItemReturns(new(*current), record, units)
+}
+
+// startItemReturns keeps owner. If an item has to wait, the intent commits with the first that does not.
+func (releaser *releaser) startItemReturns(owner *call, record *ledger.Record, units int64) {
+	cart := &cartRelease{record: *record, units: units}
+	pools, decrements := releaser.planItemDecrements(&owner.request, cart)
+	var slotOwner *pool
+	for index, pool := range pools {
+		if releaser.mustItemWait(owner, pool, decrements[index].units) {
+			slotOwner = pool
 		}
 	}
+	if slotOwner != nil {
+		owner = releaser.calls.parkWithoutLimit(slotOwner, owner)
+	}
+	releaser.ledger.StartReturn(&owner.request, &cart.record, units, slotOwner != nil)
 	for index, pool := range pools {
 		switch decrements[index].call = owner; {
-		case mustWait(index):
+		case releaser.mustItemWait(owner, pool, decrements[index].units):
 			releaser.addDecrement(pool, decrements[index])
 		case pool.rights.Account.IsDeleted():
 			releaser.applyToRecordOnly(pool, decrements[index])
@@ -84,8 +94,9 @@ func (releaser *releaser) releaseItems(current *call, record *ledger.Record, uni
 func (releaser *releaser) returnItem(pool *pool, decrement *decrement) {
 	cart, owner := decrement.cart, decrement.call
 	releaser.removeWaitingItem(pool, decrement)
+	cart.hasEffect = true
 	if cart.pendingUnits -= decrement.units; cart.pendingUnits > 0 {
-		pool.rights.Account.ReleaseItem(owner.request.ID, &cart.record, ledger.ReturnEventTypes[owner.request.Operation], owner.request.ReleaseID)
+		pool.rights.Account.ReleaseItem(owner.request.ID, &cart.record, ledger.ReturnEventTypes[owner.request.Operation], cart.record.GetChangeID(&owner.request))
 		return
 	}
 	returnUnits(pool, &owner.request, &cart.record, decrement.units)

@@ -72,7 +72,7 @@ func (pool *pool) addExclusiveUnits(units int64) {
 }
 
 func (decider *decider) grantIfCovered(pool *pool, waiter *waiter) bool {
-	isCovered := waiter.getUnits() <= pool.getAvailableUnits(waiter) && (waiter.cart == nil || waiter.cart.isCovered())
+	isCovered := !waiter.isObserver() && waiter.getUnits() <= pool.getAvailableUnits(waiter) && (waiter.cart == nil || waiter.cart.isCovered())
 	if isCovered {
 		decider.consumeUnits(pool, waiter.call)
 	}

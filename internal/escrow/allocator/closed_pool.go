@@ -19,6 +19,14 @@ func (decider *decider) isClosed(pool *pool, channel string) bool {
 	return !pool.getSaleStatus().IsOpen(channel, decider.now.WallMillis)
 }
 
+// getChannel returns the grant's for an amendment.
+func (current *call) getChannel() string {
+	if current.amendment != nil {
+		return current.amendment.Record.Channel
+	}
+	return current.request.Channel
+}
+
 // watchClosing must follow the addition of a waiter.
 func (decider *decider) watchClosing(pool *pool) {
 	if closesAtMillis, found := pool.getSaleStatus().FindNextClosing(decider.now.WallMillis); found {
@@ -52,14 +60,16 @@ func (decider *decider) rejectWaitersIfClosed(pool *pool) {
 		return
 	}
 	isExcluded := func(waiter *waiter) bool {
-		return waiter.request.Operation == protocol.OperationGrant && decider.isClosed(pool, waiter.request.Channel)
+		return waiter.request.Operation.IsSale() && decider.isClosed(pool, waiter.getChannel())
 	}
 	if decider.watchClosing(pool); !slices.ContainsFunc(pool.waiters, isExcluded) {
 		return
 	}
 	pool.dropCompletedWaiters()
 	for _, waiter := range pool.waiters {
-		if isExcluded(waiter) {
+		if isExcluded(waiter) && waiter.choice != nil {
+			decider.restartChoice(waiter.call)
+		} else if isExcluded(waiter) {
 			decider.rejectAsClosed(pool, waiter.call)
 		}
 	}

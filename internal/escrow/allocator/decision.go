@@ -39,12 +39,18 @@ func (decider *decider) executeDecision(current *call) {
 		decider.completeDecision(current, &record, false)
 		return
 	}
+	if request.IsChoice() {
+		decider.acquireChoice(current)
+		return
+	}
 	if request.Cart != nil {
-		decider.acquireCart(current)
+		decider.acquireCart(current, decider.ledger.ListNeededUnits(request.Cart.Items))
 		return
 	}
 	pool := decider.pools.touchPool(request.Pool)
 	switch {
+	case request.Operation == protocol.OperationGrant && pool.rights.Account.HasParent():
+		decider.acquireCart(current, decider.ledger.ListNeededUnits(request.ListItems()))
 	case decider.isAbsent(pool):
 		decider.calls.completeWithCode(current, protocol.CodePoolNotFound)
 	case current.isRaise():
@@ -115,18 +121,22 @@ func (decider *decider) refuseIfSoldOut(pool *pool, current *call, units int64) 
 	isRefused := pool.proof.ProvesSoldOut(now, current.arrivedAt, units) && (len(pool.decrements) == 0 || !decider.calls.canPark(pool, current))
 	if isRefused {
 		failpoint.Count("refusal_from_held_lease")
-		decider.refuse(pool, current)
+		decider.refuse(pool, current, units)
 	}
 	return isRefused
 }
 
 // grantUnits takes the units of a grant from account, or those of a cart from all its pools.
 func (decider *decider) grantUnits(account *ledger.Pool, current *call) {
-	request, record := &current.request, ledger.NewRecord(&current.request)
+	if current.amendment != nil {
+		current.amendment.apply(current)
+		return
+	}
+	request, record := &current.request, current.makeRecord()
 	if request.TTLMillis > 0 {
 		record.ExpiresAtMillis, record.DeadlineMillis = decider.now.WallMillis+request.TTLMillis, decider.makeDeadlineMillis(request.TTLMillis)
 	}
-	if record.IsCart() {
+	if account == nil || current.cart != nil {
 		decider.ledger.GrantCart(request.ID, &record)
 		decider.recordCartDemand(&record)
 	} else {
@@ -138,7 +148,7 @@ func (decider *decider) grantUnits(account *ledger.Pool, current *call) {
 // consumeUnits completes a call that the shard's free units cover.
 func (decider *decider) consumeUnits(pool *pool, current *call) {
 	switch current.request.Operation {
-	case protocol.OperationGrant:
+	case protocol.OperationGrant, protocol.OperationAmend:
 		decider.grantUnits(pool.rights.Account, current)
 	case protocol.OperationAdjust:
 		pool.rights.DecreaseLimit(current.getUnits())
@@ -151,17 +161,29 @@ func (decider *decider) consumeUnits(pool *pool, current *call) {
 	}
 }
 
-// refuse completes a call for which the bound proves that the pool has too few units.
-func (decider *decider) refuse(pool *pool, current *call) {
-	if current.request.Operation == protocol.OperationDeletePool {
+// refuse ends the wait of a call for which the bound proves that the pool has fewer than units.
+func (decider *decider) refuse(pool *pool, current *call, units int64) {
+	switch request := &current.request; {
+	case request.Operation == protocol.OperationDeletePool:
 		decider.lifecycle.decideDeletion(pool, current, protocol.CodePoolInUse)
+	case current.choice != nil:
+		decider.restartChoice(current)
+	case request.Operation == protocol.OperationAdjust, request.Cart == nil && request.Pool == pool.name && !pool.rights.Account.HasParent() && !pool.isKnownAsChild:
+		decider.saveSoldOut(current, "")
+	default:
+		// A cart that one pool has refused is no demand for its others, whose rights would leave other sites for no sale.
+		pool.rights.RecordDemand(decider.now.Monotonic, units)
+		decider.saveSoldOut(current, pool.name)
+	}
+}
+
+func (decider *decider) saveSoldOut(current *call, shortPool string) {
+	if current.amendment != nil {
+		decider.refuseAmendment(current, &current.amendment.Record, protocol.CodeSoldOut, shortPool)
 		return
 	}
 	record := ledger.NewRecord(&current.request)
-	if record.Outcome = protocol.OutcomeSoldOut; record.IsCart() {
-		record.ShortPool = pool.name
-		decider.recordCartDemand(&record)
-	}
+	record.Outcome, record.ShortPool = protocol.OutcomeSoldOut, shortPool
 	decider.ledger.PutRecord(current.request.ID, &record)
 	decider.completeDecision(current, &record, false)
 }
@@ -171,6 +193,9 @@ func (decider *decider) completeDecision(current *call, record *ledger.Record, i
 	response := protocol.Response{
 		Code: getOutcomeCode(record.Outcome), Replayed: isReplay, Routing: decider.getRouting(current),
 		Grant: protocol.Grant{Pool: record.ShortPool, ExpiresAtMillis: record.ExpiresAtMillis, Outcome: record.Outcome},
+	}
+	if record.IsChoice() && record.Outcome == protocol.OutcomeGranted {
+		response.Grant.Pool, response.Grant.Quantity = record.GetFirstItem().Pool, record.GetFirstItem().Quantity
 	}
 	if isReplay && !record.IsAdjustment && !decider.isIDFrozen(current.request.ID) {
 		response.GrantState = record.State

@@ -189,11 +189,10 @@ func returnUnits(pool *pool, request *protocol.Request, record *ledger.Record, u
 	if request.Operation == protocol.OperationCancel {
 		record.HasCancelResult, record.IsCancelled = true, true
 	}
-	itemPool, _, _ := record.SelectReleasedItem(request)
-	pool.rights.Account.Release(request.ID, record, units, ledger.ReturnEventTypes[request.Operation], ledger.GetReleaseID(request.ReleaseID, itemPool))
+	pool.rights.Account.Release(request.ID, record, units, ledger.ReturnEventTypes[request.Operation], record.GetChangeID(request))
 }
 
-// completeReturn responds to a release, cancel or expiry that has returned all its units.
+// completeReturn responds to a release, cancel, expiry or amendment that has returned all its units.
 func (releaser *releaser) completeReturn(current *call, record *ledger.Record, units int64) {
 	if current.request.Operation == protocol.OperationRelease {
 		releaser.saveRelease(current, units, record)
@@ -209,15 +208,7 @@ func (releaser *releaser) applyIncrease(pool *pool, current *call) {
 }
 
 func (releaser *releaser) saveRelease(current *call, units int64, record *ledger.Record) {
-	request := &current.request
-	release := ledger.ReleaseRecord{Quantity: request.Quantity, Released: units, Remaining: record.Remaining}
-	if item, found := record.FindItem(request.Pool); found && record.IsCart() {
-		release.Pool, release.Remaining = item.Pool, item.Remaining
-	}
-	if !failpoint.IsEnabled("release_applied_twice") {
-		releaser.ledger.PutRelease(request.ID, ledger.GetReleaseID(request.ReleaseID, release.Pool), record, release)
-	}
-	releaser.completeRelease(current, release, false)
+	releaser.completeRelease(current, releaser.ledger.SaveRelease(&current.request, record, units), false)
 }
 
 func (releaser *releaser) completeRelease(current *call, release ledger.ReleaseRecord, isReplay bool) {

@@ -29,7 +29,8 @@ func (allocator *Allocator) dispatch(current *call) {
 	switch current.request.Operation {
 	case protocol.OperationGrant, protocol.OperationAdjust:
 		allocator.decider.executeDecision(current)
-	case protocol.OperationGetGrant, protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease, protocol.OperationCancel, protocol.OperationExpire:
+	case protocol.OperationGetGrant, protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease, protocol.OperationCancel, protocol.OperationExpire,
+		protocol.OperationAmend:
 		allocator.editor.executeOnGrant(current)
 	case protocol.OperationIncreaseLimit:
 		allocator.raiser.executeIncrease(current)
@@ -37,6 +38,10 @@ func (allocator *Allocator) dispatch(current *call) {
 		allocator.raiser.executeUnclaim(current)
 	case protocol.OperationCreatePool:
 		allocator.lifecycle.executeCreate(current)
+	case protocol.OperationRegisterChild:
+		allocator.lifecycle.executeChildRegistration(current)
+	case protocol.OperationRejectChild:
+		allocator.lifecycle.executeChildRejection(current)
 	case protocol.OperationDeletePool:
 		if pool, needsAllUnits := allocator.lifecycle.executeDelete(current); needsAllUnits {
 			allocator.decider.acquireUnits(pool, current)

@@ -60,8 +60,8 @@ func (leader *leader) deferUntilSettled(current *call) bool {
 }
 
 func (leader *leader) needsSettlement(request *protocol.Request) bool {
-	mayHaveLostCreation := func(item protocol.Item) bool {
-		return leader.ledger.GetPool(item.Pool) == nil && leader.Cluster.GetOrigin(item.Pool) == leader.shard
+	mayHaveLostCreation := func(pool string) bool {
+		return leader.ledger.GetPool(pool) == nil && leader.Cluster.GetOrigin(pool) == leader.shard
 	}
 	switch operation := request.Operation; {
 	case operation == protocol.OperationRecoverShard:
@@ -75,8 +75,10 @@ func (leader *leader) needsSettlement(request *protocol.Request) bool {
 	case operation.GetProperties().Executor != protocol.ExecutorHome && operation != protocol.OperationExpire:
 		return true
 	case !leader.isIDFrozen(request.ID):
-		isDecision := operation == protocol.OperationGrant || operation == protocol.OperationAdjust
-		return isDecision && slices.ContainsFunc(request.ListItems(), mayHaveLostCreation)
+		isDecision := operation.IsSale() || operation == protocol.OperationAdjust
+		return isDecision && slices.ContainsFunc(request.ListItems(), func(item protocol.Item) bool {
+			return mayHaveLostCreation(item.Pool) || slices.ContainsFunc(leader.ledger.GetAncestors(item.Pool), mayHaveLostCreation)
+		})
 	case operation == protocol.OperationGrant || operation == protocol.OperationConfirm: // No lost commit can change a replay.
 		record, found, err := leader.ledger.GetRecord(request.ID)
 		return leader.recordError(err) || !found || operation == protocol.OperationConfirm && record.ConfirmedUnits == 0

@@ -47,6 +47,8 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 		editor.executeConfirm(current, &record)
 	case operation == protocol.OperationExtend:
 		editor.executeExtension(current, &record)
+	case operation == protocol.OperationAmend:
+		editor.executeAmendment(current, &record)
 	case operation == protocol.OperationRelease:
 		editor.executeRelease(current, &record)
 	case operation == protocol.OperationCancel:
@@ -64,17 +66,14 @@ func (editor *grantEditor) executeConfirm(current *call, record *ledger.Record) 
 		}
 		editor.ledger.Confirm(id, record)
 	}
-	response := protocol.Response{Code: protocol.CodeOK, Replayed: isReplay, Grant: record.Describe(id)}
+	response := protocol.Response{Code: protocol.CodeOK, Replayed: isReplay}
 	switch {
 	case record.ConfirmedUnits > 0:
-		response.Grant.State, response.Grant.Remaining = protocol.StateConfirmed, record.ConfirmedUnits
-		for index, item := range record.Items {
-			response.Grant.Cart.Items[index].Remaining = item.ConfirmedUnits
-		}
+		response.Grant = record.DescribeConfirm(id)
 	case record.IsCancelled:
-		response.Code = protocol.CodeCancelled
+		response.Code, response.Grant = protocol.CodeCancelled, record.Describe(id)
 	default:
-		response.Code = getHoldCode(record)
+		response.Code, response.Grant = getHoldCode(record), record.Describe(id)
 	}
 	if response.Code != protocol.CodeOK {
 		var err error
@@ -135,14 +134,7 @@ func (editor *grantEditor) executeExtension(current *call, record *ledger.Record
 	}
 	response := protocol.Response{Code: saved.Code, Replayed: isReplay}
 	if saved.Code == protocol.CodeOK {
-		grant := record.Describe(request.ID)
-		grant.State, grant.ExpiresAtMillis, grant.Remaining = protocol.StateHeld, saved.ExpiresAtMillis, 0
-		for index, units := range saved.Remaining {
-			if grant.Remaining += units; grant.Cart != nil {
-				grant.Cart.Items[index].Remaining = units
-			}
-		}
-		response.Grant = grant
+		response.Grant = record.DescribeExtension(request.ID, &saved)
 	}
 	editor.completeWithState(current, &response, record)
 }
@@ -154,10 +146,7 @@ func (editor *grantEditor) decideExtension(request *protocol.Request, record *le
 			expiresAtMillis := editor.now.WallMillis + 1 + request.TTLMillis // WallMillis is rounded down.
 			editor.ledger.Extend(request.ID, request.ReleaseID, record, expiresAtMillis, editor.makeDeadlineMillis(request.TTLMillis))
 		}
-		extension.ExpiresAtMillis = record.GetExpiryMillis()
-		for item := range record.RangeItems {
-			extension.Remaining = append(extension.Remaining, item.Remaining)
-		}
+		extension = record.MakeExtension(request.TTLMillis)
 	}
 	editor.ledger.PutExtension(request.ID, request.ReleaseID, record, extension)
 	return extension

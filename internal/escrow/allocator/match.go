@@ -2,7 +2,6 @@ package allocator
 
 import (
 	"github.com/escrowd/escrowd/internal/base/failpoint"
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/release"
 )
@@ -22,8 +21,8 @@ func newMatching(matchedPool *pool, isEligible func(*waiter) bool) matching {
 	requests, quantities := make([]*waiter, 0, len(matchedPool.waiters)), make([]int64, 0, len(matchedPool.waiters))
 	claimedUnits := map[*pool]int64{}
 	for _, waiter := range matchedPool.waiters {
-		// Only a grant raises the shard's count by the units that it takes, and a cart only if it has its other items.
-		if waiter.request.Operation == protocol.OperationGrant && isEligible(waiter) && (waiter.cart == nil || waiter.cart.claimOtherItems(matchedPool, claimedUnits)) {
+		// Only a sale raises the shard's count by the units that it takes, and a cart only if it has its other items.
+		if waiter.request.Operation.IsSale() && !waiter.isObserver() && isEligible(waiter) && (waiter.cart == nil || waiter.cart.claimOtherItems(matchedPool, claimedUnits)) {
 			requests, quantities = append(requests, waiter), append(quantities, waiter.getUnits())
 		}
 	}

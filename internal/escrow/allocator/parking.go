@@ -107,6 +107,21 @@ func (calls *callTable) unparkCall(parked *call) {
 	calls.resumedCalls = append(calls.resumedCalls, parked.blockedCalls...)
 }
 
+// detachCall ends the wait of a call without a response, and returns a copy that has never waited.
+func (calls *callTable) detachCall(current *call) *call {
+	if current.isParked {
+		calls.unparkCall(current)
+	}
+	return &call{caller: current.caller, request: current.request, arrivedAt: current.arrivedAt, choice: current.choice}
+}
+
+// restartCall runs a parked call again, before those that it has blocked.
+func (calls *callTable) restartCall(parked *call) {
+	index := len(calls.resumedCalls)
+	restarted := calls.detachCall(parked)
+	calls.resumedCalls = slices.Insert(calls.resumedCalls, index, restarted)
+}
+
 // takeSlot returns a heap copy of a call, which holds a slot of the pool.
 func (calls *callTable) takeSlot(pool *pool, current *call) *call {
 	waiting := new(*current)

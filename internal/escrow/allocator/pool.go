@@ -36,6 +36,7 @@ type pool struct {
 	isKnownToExist    bool
 	originSale        protocol.SaleStatus
 	isUnknownAtBroker bool
+	isKnownAsChild    bool
 	queryTimer        retry.Timer
 	// tombstone is nil until this leader has started to spread a deletion.
 	tombstone *broadcast

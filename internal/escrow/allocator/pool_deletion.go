@@ -29,7 +29,7 @@ func (lifecycle *poolLifecycle) executeDelete(current *call) (_ *pool, needsAllU
 		lifecycle.calls.completeCall(current, &protocol.Response{Code: code, Replayed: code == protocol.CodePoolNotFound})
 	case query.Rejection != 0 && !account.IsDeleted():
 		lifecycle.decideDeletion(pool, current, query.Rejection)
-	case account.IsDeleted() || query.Force:
+	case account.IsDeleted() || query.Force || lifecycle.ledger.FindChild(pool.name) != "":
 		lifecycle.decideDeletion(pool, current, protocol.CodeOK)
 	default:
 		// Holding the whole limit in one place proves that no unit is allocated, or can be.
@@ -39,13 +39,19 @@ func (lifecycle *poolLifecycle) executeDelete(current *call) (_ *pool, needsAllU
 	return pool, needsAllUnits
 }
 
-// decideDeletion saves and applies code, unless another attempt with the same key was decided while this one waited.
+// decideDeletion saves and applies code, unless the pool has a child, or another attempt with the same key was decided while this one waited.
 func (lifecycle *poolLifecycle) decideDeletion(pool *pool, current *call, code protocol.Code) {
 	if lifecycle.replayDeletion(pool, current) {
 		return
 	}
-	if lifecycle.ledger.SaveDeletionResult(&current.request, code); code != protocol.CodeOK {
-		lifecycle.calls.completeWithCode(current, code)
+	result := ledger.Result{Code: code}
+	if code == protocol.CodeOK && !pool.rights.Account.IsDeleted() {
+		if child := lifecycle.ledger.FindChild(pool.name); child != "" {
+			result = ledger.Result{Code: protocol.CodePoolHasChildren, Pool: child}
+		}
+	}
+	if lifecycle.ledger.SaveDeletionResult(&current.request, result); result.Code != protocol.CodeOK {
+		lifecycle.calls.completeCall(current, &protocol.Response{Code: result.Code, Grant: protocol.Grant{Pool: result.Pool}})
 		return
 	}
 	pool.rights.Account.SetDeleted(true)
@@ -56,8 +62,8 @@ func (lifecycle *poolLifecycle) decideDeletion(pool *pool, current *call, code p
 // replayDeletion reports whether the call's key has a saved result, which the call then gets.
 func (lifecycle *poolLifecycle) replayDeletion(pool *pool, current *call) bool {
 	account, hasKey := pool.rights.Account, current.request.Query.DeletionKey != ""
-	code, err := lifecycle.ledger.GetDeletionResult(&current.request)
-	switch {
+	saved, err := lifecycle.ledger.GetDeletionResult(&current.request)
+	switch code := saved.Code; {
 	case lifecycle.recordError(err):
 	case code == 0 || !hasKey && account.IsDeleted():
 		return false
@@ -68,7 +74,7 @@ func (lifecycle *poolLifecycle) replayDeletion(pool *pool, current *call) bool {
 		// This may be a new request, whose caller must not take the pool for deleted.
 		lifecycle.calls.completeWithCode(current, protocol.CodePoolExists)
 	default:
-		lifecycle.calls.completeCall(current, &protocol.Response{Code: code, Replayed: true})
+		lifecycle.calls.completeCall(current, &protocol.Response{Code: code, Replayed: true, Grant: protocol.Grant{Pool: saved.Pool}})
 	}
 	return true
 }

@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
@@ -21,11 +22,8 @@ func (lifecycle *poolLifecycle) executeCreate(current *call) {
 	request, query := &current.request, cmp.Or(current.request.Query, &protocol.Query{})
 	pool := lifecycle.pools.touchPool(request.Pool)
 	switch {
-	case pool.rights.Account == nil && !pathname.IsSafe(request.Pool):
-		lifecycle.calls.completeWithCode(current, protocol.CodeUnsafeName)
-		return
-	case pool.rights.Account == nil && pathname.IsReservedPoolName(request.Pool):
-		lifecycle.calls.completeWithCode(current, protocol.CodeReservedPoolName)
+	case pool.rights.Account == nil && checkNewPoolName(request.Pool) != protocol.CodeOK:
+		lifecycle.calls.completeWithCode(current, checkNewPoolName(request.Pool))
 		return
 	case pool.rights.Account == nil:
 		sale, err := lifecycle.ledger.GetEarlySale(request.Pool)
@@ -33,7 +31,7 @@ func (lifecycle *poolLifecycle) executeCreate(current *call) {
 			return
 		}
 		lifecycle.pools.openAccount(pool, request.Quantity)
-		if sale.OpensAtMillis = query.OpensAtMillis; sale.OpensAtMillis != 0 || len(sale.RefusedIDHashes) > 0 {
+		if sale.OpensAtMillis, sale.Ancestors = query.OpensAtMillis, query.Ancestors; sale.OpensAtMillis != 0 || len(sale.RefusedIDHashes)+len(sale.Ancestors) > 0 {
 			pool.rights.Account.MergeSale(&sale)
 		}
 		pool.rights.Account.AdjustLimit(request.Quantity)
@@ -45,6 +43,9 @@ func (lifecycle *poolLifecycle) executeCreate(current *call) {
 		// An earlier copy of this call may be what created the pool.
 		lifecycle.calls.completeWithCode(current, cmp.Or(lifecycle.ledger.GetResult(current.caller).Code, protocol.CodePoolDeleted))
 		return
+	case !slices.Equal(pool.rights.Account.GetAncestors(), query.Ancestors):
+		lifecycle.calls.completeWithCode(current, protocol.CodeOtherParent)
+		return
 	case pool.rights.Account.GetCreatedLimit() != request.Quantity,
 		query.OpensAtMillis != 0 && query.OpensAtMillis != cmp.Or(pool.rights.Account.GetSale(), &protocol.Sale{}).OpensAtMillis:
 		lifecycle.calls.completeWithCode(current, protocol.CodePoolExists)
@@ -52,6 +53,17 @@ func (lifecycle *poolLifecycle) executeCreate(current *call) {
 	}
 	if parked := lifecycle.calls.parkCall(pool, current); parked != nil {
 		pool.creators = append(pool.creators, creator{parked, lifecycle.ledger.GetResult(current.caller).Code == 0})
+	}
+}
+
+func checkNewPoolName(name string) protocol.Code {
+	switch {
+	case !pathname.IsSafe(name):
+		return protocol.CodeUnsafeName
+	case pathname.IsReservedPoolName(name):
+		return protocol.CodeReservedPoolName
+	default:
+		return protocol.CodeOK
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 func (current *call) isWriteWithID() bool {
 	switch current.request.Operation {
 	case protocol.OperationGrant, protocol.OperationAdjust, protocol.OperationIncreaseLimit,
-		protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease, protocol.OperationCancel:
+		protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease, protocol.OperationCancel, protocol.OperationAmend:
 		return !current.isInternal
 	default:
 		return false
@@ -35,11 +35,16 @@ func (calls *callTable) replayRefusal(current *call) bool {
 	return saved.Code != 0
 }
 
+// isRevocableByAmendment reports whether a refused release or removal could succeed after an addition.
+func isRevocableByAmendment(code protocol.Code) bool {
+	return code == protocol.CodeReleaseExceedsGrant || code == protocol.CodePoolNotInGrant
+}
+
 // saveRefusal saves a response that no record of an outcome implies.
 func (calls *callTable) saveRefusal(current *call, response *protocol.Response) {
 	result := ledger.Result{Code: response.Code, Pool: response.Grant.Pool}
 	switch {
-	case response.Replayed || !isRevocable(result.Code) && result.Code != protocol.CodeReleaseExceedsGrant:
+	case response.Replayed || !isRevocable(result.Code) && !isRevocableByAmendment(result.Code):
 	case calls.ledger.GetResult(current.caller).Code != 0: // The code is for the copies of this call alone.
 	case current.isWriteWithID():
 		calls.ledger.SaveRefusal(&current.request, result)

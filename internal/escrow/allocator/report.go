@@ -91,9 +91,8 @@ func (reporter *reporter) executeListGrants(current *call) {
 			reporter.calls.completeWithCode(current, protocol.CodeInvalidRequest)
 			return
 		}
-		grant := record.Describe(report.NextCursor)
+		grant := record.DescribeItem(report.NextCursor, current.request.Pool)
 		item, _ := record.FindItem(current.request.Pool)
-		grant.Pool, grant.Quantity, grant.Remaining = item.Pool, item.Quantity, item.Remaining
 		report.Grants, report.NextCursor = append(report.Grants, grant), item.PreviousGrantID
 		if reporter.now.Monotonic-current.arrivedAt >= grantPageTimeout {
 			break

@@ -67,8 +67,8 @@ func (releaser *releaser) resumeReleases() {
 		}
 		failpoint.Count("cart_release_resumed")
 		row := cartReleases[id]
-		request := protocol.Request{Operation: row.Operation, ID: id, ReleaseID: row.ReleaseID, Pool: row.Pool, Quantity: row.Quantity}
-		pools, decrements := releaser.planItemDecrements(&request, &record, row.Units)
+		request := row.GetRequest(id)
+		pools, decrements := releaser.planItemDecrements(&request, &cartRelease{record: record, units: row.Units, hasEffect: row.ReturnedItems != 0})
 		resumed := releaser.parkResumedCall(pools[0], request)
 		for index, current := range decrements {
 			if current.call, current.handoff = resumed, row.FindHandoff(&record, pools[index].name); current.handoff != nil {

@@ -127,8 +127,10 @@ func (controller *saleController) reportPendingSites(announcement *saleAnnouncem
 func (controller *saleController) mergeSale(pool *pool, createdLimit int64, sale *protocol.Sale) {
 	if sale != nil {
 		controller.pools.openAccount(pool, createdLimit)
-		previous := pool.rights.Account.GetSale().GetStatus()
-		pool.rights.Account.MergeSale(sale)
+		previous, hadParent := pool.rights.Account.GetSale().GetStatus(), pool.rights.Account.HasParent()
+		if pool.rights.Account.MergeSale(sale); !hadParent && pool.rights.Account.HasParent() {
+			controller.calls.restartSales(pool)
+		}
 		controller.applySaleChange(pool, previous)
 	}
 }
@@ -157,7 +159,7 @@ func (controller *saleController) observeFloor(pool *pool, floor protocol.Floor)
 		return
 	}
 	if pool.rights.Account == nil && floor.HasOrigin {
-		pool.originSale = floor.Sale
+		pool.originSale, pool.isKnownAsChild = floor.Sale, floor.HasParent
 		controller.decider.rejectWaitersIfClosed(pool)
 	}
 }

@@ -127,7 +127,9 @@ func (settler *settler) applyImports(request *protocol.RecoveryRequest, report *
 		if err == nil && result.Conflict == "" && !request.IsDryRun && settler.isIDFrozen(request.Imports[index].ID) {
 			result, err = settler.ledger.ApplyImport(settler.getPlacement(), &request.Imports[index])
 			for _, item := range result.Items {
-				settler.pools.announcePool(item.Pool)
+				if settler.pools.announcePool(item.Pool); settler.ledger.GetPool(item.Pool).HasParent() {
+					settler.calls.restartSales(settler.pools.getPool(item.Pool))
+				}
 			}
 		}
 		if err != nil {
@@ -154,6 +156,9 @@ func (settler *settler) settlePools(settlements []protocol.Settlement, report *p
 		settler.pools.openAccount(pool, settlement.CreatedLimit)
 		for index := range settlement.Sales {
 			settler.sales.mergeSale(pool, settlement.CreatedLimit, &settlement.Sales[index])
+		}
+		if parent := protocol.GetParent(pool.rights.Account.GetAncestors()); parent != "" && settler.Cluster.GetOrigin(parent) == settler.shard {
+			settler.ledger.RegisterChild(parent, pool.name)
 		}
 		if account := pool.rights.Account; settler.isOrigin(pool) && !account.IsDeleted() {
 			if settler.settleAtOrigin(pool, settlements[index:index+1]); !account.IsSettled(settlement) {

@@ -17,7 +17,7 @@ import (
 // waiter is a parked call's wait for the units of one pool.
 type waiter struct {
 	*call
-	// itemIndex selects the pool's item if the call is a cart.
+	// itemIndex selects the pool's item if the call is a cart, unless it is observerIndex.
 	itemIndex int
 	claim
 	// shortageSince is the time from which the bound has shown too few reachable units, or 0. lastShortageAt is the
@@ -29,6 +29,9 @@ type waiter struct {
 }
 
 func (waiter *waiter) getUnits() int64 {
+	if waiter.isObserver() {
+		return waiter.request.Cart.Items[0].Quantity
+	}
 	if waiter.cart != nil {
 		return waiter.cart.items[waiter.itemIndex].units
 	}
@@ -73,14 +76,23 @@ func (decider *decider) reviewWaiters(pool *pool) (needs waiterNeeds) {
 	estimate := pool.proof.GetEstimate(now)
 	pool.isKnownToExist = pool.isKnownToExist || estimate.MaxUnallocated != protocol.NoBound
 	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *waiter) bool {
+		if waiter.isObserver() {
+			waiter.requestBound(now, pool, &needs.proof)
+			return false
+		}
 		units, age := waiter.getUnits(), now-waiter.arrivedAt
 		isShort := waiter.cart == nil || units > pool.getAvailableUnits(waiter) // A cart also waits in the pools that cover it.
 		isTimedOut := age >= timing.ShardCallTimeout
 		switch {
+		case waiter.amendment != nil && now >= waiter.amendment.expiresAt:
+			waiter.arrivedAt = now // The hold expires first.
+			decider.calls.restartCall(waiter.call)
+		case waiter.choice != nil && !isTimedOut && decider.hasBetterOption(waiter.call):
+			decider.restartChoice(waiter.call)
 		case waiter.isReserved && len(pool.decrements) > 0, waiter.expectsRelease && age < timing.MaxReservationTime:
 			failpoint.Count("grant_waits_for_pending_release")
 		case isShort && pool.proof.ProvesSoldOut(now, waiter.arrivedAt, units):
-			decider.refuse(pool, waiter.call)
+			decider.refuse(pool, waiter.call, units)
 		case isShort && exceedsReachableUnits(now, estimate, waiter) && !isTimedOut && estimate.ValidAt < waiter.arrivedAt:
 			needs.proof.AddRequest(units, waiter.arrivedAt, waiter.isMatchable(pool)) // A release may have followed the estimate.
 			if waiter.isClaiming, waiter.isExclusive = false, false; waiter.cart != nil {

@@ -71,7 +71,7 @@ func (pool *Pool) GetOwnFloor() (floor protocol.Floor, isStable bool) {
 	hasAccount := pool.account != nil && (!pool.account.IsFrozen() || failpoint.IsEnabled("frozen_origin_leases"))
 	floor = protocol.Floor{Count: pool.stableCount.value, HasOrigin: pool.isOrigin && hasAccount}
 	if floor.HasOrigin {
-		floor.Sale = pool.account.GetSale().GetStatus()
+		floor.Sale, floor.HasParent = pool.account.GetSale().GetStatus(), pool.account.HasParent()
 		floor.RequiredSites = pool.account.GetRow().OverdraftSites
 	}
 	if pool.isBroker && hasAccount { // Without an account no grant is recorded, so the floor binds no overdraft.

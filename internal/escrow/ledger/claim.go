@@ -37,7 +37,7 @@ func (ledger *Ledger) GetIncreaseDecision(id string, claim uint32) (isApplied, f
 func (pool *Pool) IncreaseLimit(id string, claim uint32, units int64) {
 	pool.AdjustAtOrigin(units)
 	pool.SaveLimitRecord()
-	cause := change{protocol.EventAdjusted, id, pool.Name, units}
+	cause := change{eventType: protocol.EventAdjusted, id: id, pool: pool.Name, units: units}
 	pool.ledger.putDependentRecord(GetIncreaseKey(id, claim), &Record{Pool: pool.Name, IsAdjustment: true}, cause, nil)
 }
 

@@ -6,18 +6,18 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-// GetDeletionResult returns the code that was saved for a deletion's pool, force and key, or 0.
-func (ledger *Ledger) GetDeletionResult(request *protocol.Request) (protocol.Code, error) {
+// GetDeletionResult returns what was saved for a deletion's pool, force and key, or the zero Result.
+func (ledger *Ledger) GetDeletionResult(request *protocol.Request) (Result, error) {
 	value, found, err := ledger.store.GetRecord(getDeletionResultKey(request))
 	if !found {
-		return 0, err
+		return Result{}, err
 	}
-	return protocol.Code(value[0]), nil
+	return decodeResult(value), nil
 }
 
 // SaveDeletionResult writes a record without a header, which outlives the pool.
-func (ledger *Ledger) SaveDeletionResult(request *protocol.Request, code protocol.Code) {
-	ledger.store.PutRecord(getDeletionResultKey(request), []byte{byte(code)})
+func (ledger *Ledger) SaveDeletionResult(request *protocol.Request, result Result) {
+	ledger.store.PutRecord(getDeletionResultKey(request), encodeResult(result))
 }
 
 // getDeletionResultKey returns the key of a refusal with an empty id.

@@ -9,12 +9,12 @@ import (
 
 const (
 	// An event's position is the offset of its record, followed by the index of its pool in poolIndexBits.
-	poolIndexBits = 4
+	poolIndexBits = 6
 	// maxEventPageBytes keeps a page with long names within one packet.
 	maxEventPageBytes = 1 << 20
 )
 
-const _ = uint(1<<poolIndexBits - protocol.MaxCartItems)
+const _ = uint(1<<poolIndexBits - protocol.MaxCartItems*protocol.MaxPoolLevels)
 
 // GetEventOffset returns the offset in the record log from which the events at or after position are read.
 func GetEventOffset(position uint64) int64 {

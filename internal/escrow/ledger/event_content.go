@@ -13,7 +13,11 @@ func (ledger *Ledger) putItemEvent(id string, record *Record, cause change) {
 	summary := *record
 	summary.Items = nil
 	ledger.buffer, _ = summary.MarshalMsg(ledger.buffer[:0]) // Fails only for types that a Record does not contain.
-	ledger.putDependentRecord(itemEventRecordPrefix+id, &Record{Pool: cause.pool}, cause, ledger.buffer)
+	prefix := itemEventRecordPrefix
+	if record.getOrder().Return != nil {
+		prefix = partEventRecordPrefix
+	}
+	ledger.putDependentRecord(prefix+id, &Record{Pool: cause.pool}, cause, ledger.buffer)
 }
 
 // SaveCreationEvent must be called at the origin, like the other methods that save a lifecycle event.
@@ -43,18 +47,23 @@ func (pool *Pool) SaveDeletionEvent() {
 
 func (pool *Pool) putLifecycleEvent(eventType protocol.EventType, units int64, status protocol.SaleStatus) {
 	cause := change{eventType: eventType, pool: pool.Name, units: units}
-	pool.ledger.putDependentRecord(lifecycleRecordPrefix+pool.Name, &Record{Pool: pool.Name}, cause, pool.ledger.encode(&status))
+	body := pool.ledger.encode(&status)
+	if eventType == protocol.EventCreated {
+		body = append(body, protocol.GetParent(pool.GetAncestors())...)
+	}
+	pool.ledger.putDependentRecord(lifecycleRecordPrefix+pool.Name, &Record{Pool: pool.Name}, cause, body)
 }
 
 // decodeEventContent completes an event from the key and the body of its record.
 func decodeEventContent(event *protocol.Event, key, body []byte) (err error) {
 	switch {
 	case event.Type.IsLifecycle():
-		if _, err = event.Sale.UnmarshalMsg(body); event.Sale.LastCall != nil {
+		body, err = event.Sale.UnmarshalMsg(body)
+		if event.Parent = string(body); event.Sale.LastCall != nil {
 			event.ChangeID = event.Sale.LastCall.ID
 		}
 	case event.Type != protocol.EventAdjusted && event.Type != protocol.EventPurged:
-		event.GrantID = strings.TrimPrefix(string(key), itemEventRecordPrefix)
+		event.GrantID = strings.TrimLeft(string(key), itemEventRecordPrefix+partEventRecordPrefix)
 		event.ChangeID, event.ItemPool, _ = strings.Cut(event.ChangeID, "\x00") // See GetReleaseID.
 		var record Record
 		_, err = record.UnmarshalMsg(body)

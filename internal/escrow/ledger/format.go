@@ -14,6 +14,7 @@ import (
 //msgp:replace protocol.Code with:uint8
 //msgp:replace protocol.RecoveryPhase with:uint8
 //msgp:vartuple PoolRow LinkRow DeletionRow ClockRow
+//msgp:vartuple Order PartialReturn AmendmentRecord
 //msgp:vartuple HandoffTotals LimitRecord LogStart
 //msgp:replace protocol.Outcome with:uint8
 //msgp:replace protocol.SiteSet with:uint64
@@ -40,6 +41,7 @@ const (
 	deletionRowPrefix      = "d" // DeletionRow
 	saleRowPrefix          = "s" // + pool name: whether the shard is announcing it, then a protocol.Sale
 	retentionRowPrefix     = "f" // + big-endian PoolRow.PurgeGeneration: the time of that purge, until the pool is freed
+	childRowPrefix         = "c" // + parent's name + "\x00" + child's name: false once the child is known to have another parent
 	resultRowPrefix        = "a" // + big-endian slot: ResultRow
 	handoffTotalsRowPrefix = "x" // + pool name + "\x00" + big-endian peer: HandoffTotals
 )
@@ -49,8 +51,10 @@ const (
 	releaseRecordPrefix    = "\x01" // + grant id + "\x00" + release id: ReleaseRecord
 	extensionRecordPrefix  = "\x04" // + grant id + "\x00" + extension id: ExtensionRecord
 	itemEventRecordPrefix  = "\x05" // + grant id: the Record of a cart without its items, for the event of one item
+	partEventRecordPrefix  = "\x08" // + grant id: the same, for one item of a PartialReturn
+	amendmentRecordPrefix  = "\x09" // + grant id + "\x00" + amendment id: AmendmentRecord
 	purgeRecordPrefix      = "\x06" // + pool name: no body, only the event
-	lifecycleRecordPrefix  = "\x07" // + pool name: the protocol.SaleStatus of a lifecycle event
+	lifecycleRecordPrefix  = "\x07" // + pool name: the protocol.SaleStatus of a lifecycle event, and then any parent's name
 	earlySaleRecordPrefix  = "\x14" // + the name of a pool that does not exist yet: a protocol.Sale
 	handoffRecordPrefix    = "\x03" // + big-endian home shard and handoff id: whether it was applied
 	increaseRecordPrefix   = "\x02" // + adjustment id + "\x00" and big-endian claim unless it is 0: no value if applied
@@ -251,16 +255,56 @@ type Record struct {
 	PredatesHeaders bool
 	// ExtendedUntilMillis replaces ExpiresAtMillis as the expiry, unless it is 0.
 	ExtendedUntilMillis int64
-	// Items is sorted by pool, and set only for a cart. Its record has no Pool, and the sums of the items' units.
+	// Items starts with the requested ones, sorted by pool. It is set for a cart, and for a grant with a parent or an
+	// amendment. Such a record has no Pool, and the sums of the items' units.
 	Items []Item
-	// ShortPool is the pool that made a cart sold out.
+	// ShortPool is the pool that made a cart, or a grant with a parent, sold out.
 	ShortPool string
 	// DeadlineMillis is the shard time at which a hold expires.
 	DeadlineMillis     int64
 	Reference, Channel string
+	// Order follows the record's encoding unless it is nil, so that it adds nothing to a plain grant.
+	Order *Order `msg:"-"`
 }
 
-// Item is a grant's part of one pool. Its fields are like those of a Record.
+// Order is what a grant with a parent, an amendment or a choice adds to its Record: see spec/orders.md. Its lists are
+// parallel to Record.Items, and may omit trailing zeros.
+type Order struct {
+	// IsSingle is set if the request had no list of items. Its pool is then the first item.
+	IsSingle bool
+	// ParentNumbers has the index of each item's parent, plus 1.
+	ParentNumbers []int64
+	// AddedUnits sums the additions of amendments, and is empty until the first. ConfirmedAddedUnits is its value at the confirm.
+	AddedUnits, ConfirmedAddedUnits []int64
+	Return                          *PartialReturn
+	// These are the request of a choice. The record's header has the names, after those of the items.
+	MinQuantity, MaxQuantity int64
+	ChoiceCount              int
+	Choices                  []string `msg:"-"`
+	// OmitsParents is as in protocol.Import.
+	OmitsParents bool
+}
+
+// PartialReturn is an unfinished amendment, or an unfinished release from an item that has a parent. A new incarnation has no
+// rows, and could not derive it from the events of its items.
+type PartialReturn struct {
+	Intent CartReleaseRow
+	// ItemUnits is what each item has yet to return.
+	ItemUnits []int64
+}
+
+// AmendmentRecord is the saved result of one amendment id.
+type AmendmentRecord struct {
+	// FirstPool tells the grant from a later one with its id. The record also lives as long as the pools of Request.
+	FirstPool string
+	Request   protocol.Cart
+	Code      protocol.Code
+	// Grant is that of the response.
+	Grant protocol.Grant
+}
+
+// Item is a grant's part of one pool. Its fields are like those of a Record. Quantity is 0 unless the grant's request named
+// the pool, and only Remaining includes the units of its descendants.
 type Item struct {
 	Pool            string
 	Quantity        int64
@@ -289,9 +333,11 @@ type ExtensionRecord struct {
 	// These describe the hold after a successful extension. Remaining has one element for each item.
 	ExpiresAtMillis int64
 	Remaining       []int64
+	// AddedUnits is Order.AddedUnits at that time.
+	AddedUnits []int64
 }
 
-// CartReleaseRow is a release, cancel or expiry of a cart that has items left to return. It locks the grant's id.
+// CartReleaseRow is a release, cancel, expiry or amendment of a cart that has items left to return. It locks the grant's id.
 type CartReleaseRow struct {
 	Operation protocol.Operation
 	ReleaseID string
@@ -300,7 +346,7 @@ type CartReleaseRow struct {
 	// Units is what it returns in all.
 	Units int64
 	// Bit n of ReturnedItems is set once item n is returned. The grant's Record shows that only after the last.
-	ReturnedItems uint16
+	ReturnedItems uint64
 	Handoffs      []ItemHandoff
 
 	isDirty bool

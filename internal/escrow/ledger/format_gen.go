@@ -14,6 +14,89 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AmendmentRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.FirstPool)
+	o, err = z.Request.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Request")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Code))
+	o, err = z.Grant.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Grant")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AmendmentRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.FirstPool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstPool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Request.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Request")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Code")
+				return
+			}
+			z.Code = protocol.Code(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Grant.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grant")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AmendmentRecord) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.FirstPool) + z.Request.Msgsize() + msgp.Uint8Size + z.Grant.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CartReleaseRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -23,7 +106,7 @@ func (z *CartReleaseRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Quantity)
 	o = msgp.AppendInt64(o, z.Units)
-	o = msgp.AppendUint16(o, z.ReturnedItems)
+	o = msgp.AppendUint64(o, z.ReturnedItems)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Handoffs)))
 	for za0001 := range z.Handoffs {
 		o, err = z.Handoffs[za0001].MarshalMsg(o)
@@ -88,7 +171,7 @@ func (z *CartReleaseRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ReturnedItems, bts, err = msgp.ReadUint16Bytes(bts)
+		z.ReturnedItems, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ReturnedItems")
 			return
@@ -135,7 +218,7 @@ func (z *CartReleaseRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CartReleaseRow) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(z.ReleaseID) + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Uint16Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(z.ReleaseID) + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Handoffs {
 		s += z.Handoffs[za0001].Msgsize()
 	}
@@ -269,14 +352,18 @@ func (z DeletionRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExtensionRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.TTLMillis)
 	o = msgp.AppendUint8(o, uint8(z.Code))
 	o = msgp.AppendInt64(o, z.ExpiresAtMillis)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Remaining)))
 	for za0001 := range z.Remaining {
 		o = msgp.AppendInt64(o, z.Remaining[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AddedUnits)))
+	for za0002 := range z.AddedUnits {
+		o = msgp.AppendInt64(o, z.AddedUnits[za0002])
 	}
 	return
 }
@@ -343,6 +430,31 @@ func (z *ExtensionRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AddedUnits")
+			return
+		}
+		if zb0004 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.AddedUnits) >= int(zb0004) {
+			z.AddedUnits = (z.AddedUnits)[:zb0004]
+		} else {
+			z.AddedUnits = make([]int64, zb0004)
+		}
+		for za0002 := range z.AddedUnits {
+			z.AddedUnits[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AddedUnits", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -357,7 +469,7 @@ func (z *ExtensionRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExtensionRecord) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Remaining) * (msgp.Int64Size))
+	s = 1 + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Remaining) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.AddedUnits) * (msgp.Int64Size))
 	return
 }
 
@@ -1326,6 +1438,333 @@ func (z *LogStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z LogStart) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 9
+	o = append(o, 0x99)
+	o = msgp.AppendBool(o, z.IsSingle)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ParentNumbers)))
+	for za0001 := range z.ParentNumbers {
+		o = msgp.AppendInt64(o, z.ParentNumbers[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AddedUnits)))
+	for za0002 := range z.AddedUnits {
+		o = msgp.AppendInt64(o, z.AddedUnits[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ConfirmedAddedUnits)))
+	for za0003 := range z.ConfirmedAddedUnits {
+		o = msgp.AppendInt64(o, z.ConfirmedAddedUnits[za0003])
+	}
+	if z.Return == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Return.Intent.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Return", "Intent")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Return.ItemUnits)))
+		for za0004 := range z.Return.ItemUnits {
+			o = msgp.AppendInt64(o, z.Return.ItemUnits[za0004])
+		}
+	}
+	o = msgp.AppendInt64(o, z.MinQuantity)
+	o = msgp.AppendInt64(o, z.MaxQuantity)
+	o = msgp.AppendInt(o, z.ChoiceCount)
+	o = msgp.AppendBool(o, z.OmitsParents)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.IsSingle, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSingle")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ParentNumbers")
+			return
+		}
+		if zb0002 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ParentNumbers) >= int(zb0002) {
+			z.ParentNumbers = (z.ParentNumbers)[:zb0002]
+		} else {
+			z.ParentNumbers = make([]int64, zb0002)
+		}
+		for za0001 := range z.ParentNumbers {
+			z.ParentNumbers[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ParentNumbers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AddedUnits")
+			return
+		}
+		if zb0003 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.AddedUnits) >= int(zb0003) {
+			z.AddedUnits = (z.AddedUnits)[:zb0003]
+		} else {
+			z.AddedUnits = make([]int64, zb0003)
+		}
+		for za0002 := range z.AddedUnits {
+			z.AddedUnits[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AddedUnits", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmedAddedUnits")
+			return
+		}
+		if zb0004 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ConfirmedAddedUnits) >= int(zb0004) {
+			z.ConfirmedAddedUnits = (z.ConfirmedAddedUnits)[:zb0004]
+		} else {
+			z.ConfirmedAddedUnits = make([]int64, zb0004)
+		}
+		for za0003 := range z.ConfirmedAddedUnits {
+			z.ConfirmedAddedUnits[za0003], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ConfirmedAddedUnits", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Return = nil
+		} else {
+			if z.Return == nil {
+				z.Return = new(PartialReturn)
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Return")
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.Return.Intent.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Return", "Intent")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Return", "ItemUnits")
+					return
+				}
+				if zb0006 > z95d4eaf5limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Return.ItemUnits) >= int(zb0006) {
+					z.Return.ItemUnits = (z.Return.ItemUnits)[:zb0006]
+				} else {
+					z.Return.ItemUnits = make([]int64, zb0006)
+				}
+				for za0004 := range z.Return.ItemUnits {
+					z.Return.ItemUnits[za0004], bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Return", "ItemUnits", za0004)
+						return
+					}
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MinQuantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinQuantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxQuantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxQuantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ChoiceCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChoiceCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OmitsParents, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmitsParents")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Order) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ParentNumbers) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.AddedUnits) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.ConfirmedAddedUnits) * (msgp.Int64Size))
+	if z.Return == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Return.Intent.Msgsize() + msgp.ArrayHeaderSize + (len(z.Return.ItemUnits) * (msgp.Int64Size))
+	}
+	s += msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PartialReturn) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Intent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Intent")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ItemUnits)))
+	for za0001 := range z.ItemUnits {
+		o = msgp.AppendInt64(o, z.ItemUnits[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PartialReturn) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Intent.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Intent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ItemUnits")
+			return
+		}
+		if zb0002 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ItemUnits) >= int(zb0002) {
+			z.ItemUnits = (z.ItemUnits)[:zb0002]
+		} else {
+			z.ItemUnits = make([]int64, zb0002)
+		}
+		for za0001 := range z.ItemUnits {
+			z.ItemUnits[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ItemUnits", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PartialReturn) Msgsize() (s int) {
+	s = 1 + z.Intent.Msgsize() + msgp.ArrayHeaderSize + (len(z.ItemUnits) * (msgp.Int64Size))
 	return
 }
 

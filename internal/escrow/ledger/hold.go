@@ -31,11 +31,7 @@ func (ledger *Ledger) AddHold(id string, record *Record) {
 	if ledger.poppedHolds[id] == entry.Key {
 		delete(ledger.poppedHolds, id)
 	}
-	firstPool := record.Pool
-	if record.IsCart() {
-		firstPool = record.Items[0].Pool
-	}
-	ledger.buffer = append(msgp.AppendInt64(ledger.buffer[:0], entry.Rank), firstPool...)
+	ledger.buffer = append(msgp.AppendInt64(ledger.buffer[:0], entry.Rank), record.GetFirstItem().Pool...)
 	ledger.store.PutRow(entry.Key, ledger.buffer)
 }
 

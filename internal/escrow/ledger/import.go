@@ -58,12 +58,15 @@ type importer struct {
 	record    Record
 	found     bool
 	result    protocol.ImportResult
+	imported  *protocol.Import
+	// pendingRemovals holds, by id, the item units of the amendments whose additions are saved. It is nil until importAdditions.
+	pendingRemovals map[string][]int64
 }
 
 // ApplyImport saves the calls that the records lack. It changes neither free units nor counts. After a conflict some
 // calls may be saved, so the caller must first try it on a scratch Ledger.
 func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import) (_ protocol.ImportResult, err error) {
-	current := importer{Ledger: ledger, placement: placement, id: imported.ID}
+	current := importer{Ledger: ledger, placement: placement, id: imported.ID, imported: imported}
 	if imported.ID != "" {
 		current.record, current.found, err = ledger.GetRecord(imported.ID)
 	}
@@ -73,22 +76,32 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 			first++
 			continue
 		}
+		if index, err := current.importAdditions(); err != nil {
+			return makeConflictResult(err, index)
+		}
 		index := current.selectNextCall(imported.Calls, isApplied, first)
 		isApplied[index] = true
 		var isAdded bool
 		if isAdded, err = current.applyCall(&imported.Calls[index]); isAdded {
 			current.result.AddedCount++
 		}
-		if conflict, isConflict := errors.AsType[conflictError](err); isConflict && isOptionalRelease(&imported.Calls[index]) {
+		if _, isConflict := errors.AsType[conflictError](err); isConflict && isOptionalRelease(&imported.Calls[index]) {
 			err = nil
-		} else if isConflict {
-			return protocol.ImportResult{Conflict: string(conflict), CallIndex: index}, nil
+		} else if err != nil {
+			return makeConflictResult(err, index)
 		}
 	}
 	if err == nil && current.record.State == protocol.StateHeld {
 		current.resolveHold(imported.HoldAction)
 	}
 	return current.result, err
+}
+
+func makeConflictResult(err error, callIndex int) (protocol.ImportResult, error) {
+	if conflict, isConflict := errors.AsType[conflictError](err); isConflict {
+		return protocol.ImportResult{Conflict: string(conflict), CallIndex: callIndex}, nil
+	}
+	return protocol.ImportResult{}, err
 }
 
 // selectNextCall returns first, unless that releases all that remains and has reported fewer units than the record has.
@@ -109,10 +122,11 @@ func (current *importer) selectNextCall(calls []protocol.ImportedCall, isApplied
 	return first
 }
 
-// isOptionalRelease reports whether call is a release or a cancel that is not known to have returned a unit.
+// isOptionalRelease reports whether call is a release, a cancel or an amendment that is not known to have returned a unit.
 func isOptionalRelease(call *protocol.ImportedCall) bool {
 	operation := call.Request.Operation
-	return operation == protocol.OperationCancel && call.IsUncertain() || operation == protocol.OperationRelease && call.Response != nil && call.Response.Released == 0
+	return (operation == protocol.OperationCancel || operation == protocol.OperationAmend) && call.IsUncertain() ||
+		operation == protocol.OperationRelease && call.Response != nil && call.Response.Released == 0
 }
 
 // changePools is changeQuarantine for several pools, and adds the effect to the result.
@@ -122,6 +136,9 @@ func (current *importer) changePools(items []Item, change func()) {
 		return
 	}
 	pool := current.openPool(items[0].Pool)
+	if ancestors := current.getAncestors(pool.Name); len(ancestors) > 0 {
+		pool.MergeSale(&protocol.Sale{Ancestors: ancestors})
+	}
 	previousUnits := pool.row.RetiredUnits
 	pool.changeQuarantine(func() { current.changePools(items[1:], change) })
 	results := &current.result.Items
@@ -136,14 +153,25 @@ func (current *importer) changePools(items []Item, change func()) {
 	current.result.ReturnedItems[index].Quantity += max(0, pool.row.RetiredUnits-previousUnits)
 }
 
+// getAncestors includes those that the shard does not know yet.
+func (current *importer) getAncestors(pool string) []string {
+	for _, lineage := range current.imported.Lineages {
+		if index := slices.Index(lineage, pool); index >= 0 {
+			return lineage[index+1:]
+		}
+	}
+	return current.GetAncestors(pool)
+}
+
 func (current *importer) changeRecord(change func()) {
 	current.changePools(slices.Collect(current.record.RangeItems), change)
 }
 
 func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, err error) {
 	switch request, operation := &call.Request, call.Request.Operation; {
-	case operation != protocol.OperationAdjust && slices.ContainsFunc(request.ListItems(), func(item protocol.Item) bool { return item.Quantity < 0 || item.Quantity > protocol.MaxUnits }),
-		max(request.Quantity, -request.Quantity) > protocol.MaxUnits:
+	case slices.ContainsFunc(request.ListItems(), func(item protocol.Item) bool {
+		return max(item.Quantity, -item.Quantity) > protocol.MaxUnits || item.Quantity < 0 && operation != protocol.OperationAdjust && operation != protocol.OperationAmend
+	}):
 		return false, conflictError("the quantity is out of range")
 	case operation == protocol.OperationCreatePool:
 		return current.importCreation(request)
@@ -172,6 +200,8 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 		return current.importExtension(call)
 	case operation == protocol.OperationRelease:
 		return current.importRelease(call)
+	case operation == protocol.OperationAmend:
+		return current.importAmendment(call)
 	default:
 		return false, conflictError(fmt.Sprintf("operation=%d cannot be imported", operation))
 	}
@@ -241,11 +271,14 @@ func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bo
 		return false, err
 	}
 	*record, current.found = NewRecord(request), true
+	if request.IsChoice() && !call.IsSoldOut() {
+		if *record, err = current.makeChoiceRecord(request); err != nil {
+			return false, err
+		}
+	}
 	switch record.Outcome = outcome; {
 	case call.IsSoldOut():
-		if record.IsCart() {
-			record.ShortPool = call.Response.Grant.Pool
-		}
+		record.ShortPool = call.Response.Grant.Pool
 		current.PutRecord(current.id, record)
 	case record.IsAdjustment && record.Quantity > 0:
 		current.PutRecord(current.id, record)
@@ -256,15 +289,27 @@ func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bo
 		if record.TTLMillis > 0 {
 			record.ExpiresAtMillis = current.getExpiry(call)
 		}
-		current.changeRecord(func() {
-			if record.IsCart() {
-				current.GrantCart(current.id, record)
-			} else {
-				current.GetPool(record.Pool).Grant(current.id, record)
-			}
-		})
+		if current.imported.OmitsParents {
+			record.editOrder().OmitsParents = true
+		} else {
+			record.addAncestors(current.getAncestors)
+		}
+		current.changeRecord(func() { current.grantItems(current.id, record) })
 	}
 	return true, nil
+}
+
+// makeChoiceRecord takes what was chosen from the response to the grant, or to a confirm or an extension.
+func (current *importer) makeChoiceRecord(request *protocol.Request) (Record, error) {
+	for _, call := range current.imported.Calls {
+		reported := cmp.Or(call.Response, &protocol.Response{}).Grant
+		if slices.ContainsFunc(request.Cart.Items, func(item protocol.Item) bool {
+			return item.Pool == reported.Pool && request.Cart.MinQuantity <= reported.Quantity && reported.Quantity <= item.Quantity
+		}) {
+			return NewChoiceRecord(request, protocol.Item{Pool: reported.Pool, Quantity: reported.Quantity}), nil
+		}
+	}
+	return Record{}, conflictError("a grant with any_of or min_quantity needs its response, with the pool and the quantity that were chosen")
 }
 
 func (current *importer) getExpiry(call *protocol.ImportedCall) int64 {
@@ -283,31 +328,42 @@ func (current *importer) importConfirm(call *protocol.ImportedCall) (isAdded boo
 	}
 	// The file may list a release before the confirm that it followed.
 	var totalUnits int64
-	for index, units := range listReportedUnits(call, record) {
+	remaining, addedUnits := listReportedUnits(call, record)
+	for index, units := range remaining {
 		if totalUnits += units; record.IsCart() {
 			record.Items[index].ConfirmedUnits = units
 		}
 	}
-	if totalUnits = cmp.Or(totalUnits, record.Quantity); totalUnits != record.ConfirmedUnits {
+	if record.Order != nil {
+		record.Order.ConfirmedAddedUnits = addedUnits
+	}
+	if totalUnits = cmp.Or(totalUnits, record.Quantity); totalUnits != record.ConfirmedUnits || record.Order != nil {
 		record.ConfirmedUnits = totalUnits
 		current.PutRecord(current.id, record)
 	}
 	return true, nil
 }
 
-// listReportedUnits returns the remaining units of each item in the response of call, or else in record.
-func listReportedUnits(call *protocol.ImportedCall, record *Record) (units []int64) {
+// listReportedUnits returns the arguments of describeUnits that the response of call implies, or else those of record.
+func listReportedUnits(call *protocol.ImportedCall, record *Record) (remaining, addedUnits []int64) {
 	reported := cmp.Or(call.Response, &protocol.Response{}).Grant
-	reportedItems := cmp.Or(reported.Cart, &protocol.Cart{}).Items
-	for item := range record.RangeItems {
-		if index := slices.IndexFunc(reportedItems, func(other protocol.Item) bool { return other.Pool == item.Pool }); index >= 0 {
-			item.Remaining = reportedItems[index].Remaining
-		} else if !record.IsCart() {
-			item.Remaining = cmp.Or(reported.Remaining, item.Remaining)
-		}
-		units = append(units, item.Remaining)
+	remaining, addedUnits = record.listOwnRemaining(), slices.Clone(record.getOrder().AddedUnits)
+	switch {
+	case reported.Cart != nil:
+	case reported.Remaining > 0 && (!record.IsCart() || record.getOrder().IsSingle):
+		return []int64{reported.Remaining}, nil
+	default:
+		return remaining, addedUnits
 	}
-	return units
+	clear(addedUnits)
+	for _, item := range reported.Cart.Items {
+		if index := record.findItemIndex(item.Pool); index >= 0 {
+			if remaining[index] = item.Remaining; index < len(addedUnits) {
+				addedUnits[index] = max(item.Quantity-record.Items[index].Quantity, 0)
+			}
+		}
+	}
+	return remaining, addedUnits
 }
 
 func (current *importer) importExtension(call *protocol.ImportedCall) (isAdded bool, err error) {
@@ -316,7 +372,8 @@ func (current *importer) importExtension(call *protocol.ImportedCall) (isAdded b
 		return false, err
 	}
 	current.Extend(current.id, request.ReleaseID, record, current.getExpiry(call), 0)
-	extension := ExtensionRecord{TTLMillis: request.TTLMillis, Code: protocol.CodeOK, ExpiresAtMillis: current.getExpiry(call), Remaining: listReportedUnits(call, record)}
+	extension := ExtensionRecord{TTLMillis: request.TTLMillis, Code: protocol.CodeOK, ExpiresAtMillis: current.getExpiry(call)}
+	extension.Remaining, extension.AddedUnits = listReportedUnits(call, record)
 	current.PutExtension(current.id, request.ReleaseID, record, extension)
 	return true, nil
 }
@@ -342,19 +399,33 @@ func (current *importer) importRelease(call *protocol.ImportedCall) (isAdded boo
 		release.Released, release.Remaining = call.Response.Released, call.Response.Grant.Remaining
 	}
 	if release.Released == 0 && record.State == protocol.StateHeld && itemPool == "" {
-		current.returnItems(protocol.EventExpired, "", "", 0)
+		current.returnAllUnits(protocol.OperationExpire)
 	}
-	current.returnItems(protocol.EventReleased, releaseID, itemPool, request.Quantity)
+	if itemPool != "" && request.Quantity == 0 && len(record.getOrder().AddedUnits) > 0 {
+		if call.Response == nil {
+			return false, conflictError("the release of a whole item of an amended grant needs its response")
+		}
+		request = new(*request) // A later amendment may have added the other units.
+		request.Quantity = min(release.Released, remaining)
+	}
+	if request == &call.Request || request.Quantity > 0 {
+		current.returnItems(request)
+	}
 	current.PutRelease(current.id, releaseID, record, release)
 	return true, nil
 }
 
-// returnItems returns quantity of itemPool. Their zero values stand for all.
-func (current *importer) returnItems(eventType protocol.EventType, releaseID, itemPool string, quantity int64) {
-	for _, item := range slices.Collect(current.record.RangeItems) {
-		if item.Remaining > 0 && (itemPool == "" || itemPool == item.Pool) {
-			current.changePools([]Item{item}, func() {
-				current.GetPool(item.Pool).Release(current.id, &current.record, cmp.Or(quantity, item.Remaining), eventType, releaseID)
+func (current *importer) returnAllUnits(operation protocol.Operation) {
+	current.returnItems(&protocol.Request{Operation: operation})
+}
+
+func (current *importer) returnItems(request *protocol.Request) {
+	record := &current.record
+	items, changeID := slices.Collect(record.RangeItems), record.GetChangeID(request)
+	for index, units := range record.ListReturnedUnits(request) {
+		if units > 0 {
+			current.changePools(items[index:index+1], func() {
+				current.GetPool(items[index].Pool).Release(current.id, record, units, ReturnEventTypes[request.Operation], changeID)
 			})
 		}
 	}
@@ -366,11 +437,11 @@ func (current *importer) importCancel(call *protocol.ImportedCall) (isAdded bool
 		return false
 	}
 	if call.Response != nil && call.Response.Grant.State == protocol.StateExpired && record.State == protocol.StateHeld {
-		current.returnItems(protocol.EventExpired, "", "", 0)
+		current.returnAllUnits(protocol.OperationExpire)
 	}
 	record.Outcome, record.HasCancelResult, current.found = cmp.Or(record.Outcome, protocol.OutcomeCancelled), true, true
 	if record.IsCancelled = record.Remaining > 0; record.IsCancelled {
-		current.returnItems(protocol.EventCancelled, "", "", 0)
+		current.returnAllUnits(protocol.OperationCancel)
 	} else {
 		current.PutRecord(current.id, record)
 	}
@@ -394,7 +465,7 @@ func (current *importer) resolveHold(action protocol.HoldAction) {
 	case action == protocol.HoldConfirm:
 		current.changeRecord(func() { current.Confirm(current.id, record) })
 	case action == protocol.HoldExpire || remainingMillis < 0:
-		current.returnItems(protocol.EventExpired, "", "", 0)
+		current.returnAllUnits(protocol.OperationExpire)
 	default:
 		current.changeRecord(func() {
 			current.RemoveHold(current.id, record)

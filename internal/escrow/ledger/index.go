@@ -34,6 +34,10 @@ func RankRow(key, value string) (ranks rowtable.Ranks) {
 		if _, _, err := msgp.ReadInt64Bytes([]byte(value)); err == nil {
 			return ranks
 		}
+	case strings.HasPrefix(key, childRowPrefix):
+		if _, _, err := msgp.ReadBoolBytes([]byte(value)); err == nil {
+			return ranks
+		}
 	case strings.HasPrefix(key, handoffTotalsRowPrefix):
 		if _, err := new(HandoffTotals).UnmarshalMsg([]byte(value)); err == nil {
 			return ranks

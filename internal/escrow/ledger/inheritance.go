@@ -74,6 +74,8 @@ type inheritedEntry struct {
 	start        *LogStart
 	purged       *string
 	returnedItem *protocol.Event
+	// isPartial says that returnedItem belongs to a PartialReturn.
+	isPartial bool
 	// precedingMillis is the latest time of the page's earlier records.
 	precedingMillis int64
 }
@@ -97,8 +99,9 @@ func (page *InheritedPage) AddRecord(stored recordlog.Record) error {
 		_, err = entry.sale.UnmarshalMsg(body)
 	case strings.HasPrefix(entry.key, purgeRecordPrefix):
 		entry.purged = new(entry.key[len(purgeRecordPrefix):])
-	case strings.HasPrefix(entry.key, itemEventRecordPrefix):
+	case strings.HasPrefix(entry.key, itemEventRecordPrefix), strings.HasPrefix(entry.key, partEventRecordPrefix):
 		pool, _, _ := decodeHeaderPool(header.pools)
+		entry.isPartial = strings.HasPrefix(entry.key, partEventRecordPrefix)
 		entry.returnedItem = &protocol.Event{Type: header.eventType, Pool: string(pool), GrantID: entry.key[len(itemEventRecordPrefix):], ChangeID: string(header.changeID)}
 	case entry.key == startRecordPrefix:
 		entry.start = &LogStart{Offset: stored.Offset}
@@ -119,9 +122,9 @@ func (ledger *Ledger) InheritPage(placement Placement, page *InheritedPage, endO
 			pool := ledger.openPool(entry.record.Pool)
 			pool.changeQuarantine(func() { pool.decreaseLimit(placement, -entry.record.Quantity) })
 		case entry.record != nil && !entry.record.IsAdjustment:
-			err = cmp.Or(err, ledger.inheritGrant(entry.key, entry.record))
+			err = cmp.Or(err, ledger.inheritGrant(entry.key, entry.record), ledger.inheritPartialReturn(entry.key, entry.record))
 		case entry.returnedItem != nil:
-			err = cmp.Or(err, ledger.inheritReturnedItem(entry.returnedItem))
+			err = cmp.Or(err, ledger.inheritReturnedItem(entry.returnedItem, entry.isPartial))
 		case entry.limit != nil:
 			pool := ledger.AddPool(entry.key[len(limitRecordPrefix):], entry.limit.CreatedLimit)
 			pool.changeQuarantine(func() { pool.row.Limit = entry.limit.NetUnits })
@@ -199,27 +202,40 @@ func (ledger *Ledger) inheritGrant(id string, version *Record) error {
 	return nil
 }
 
-// inheritReturnedItem restores the intent of a cart whose return was in progress where the log ends.
-func (ledger *Ledger) inheritReturnedItem(event *protocol.Event) error {
-	id := event.GrantID
+// inheritPartialReturn restores the intent that an id's latest record has.
+func (ledger *Ledger) inheritPartialReturn(id string, version *Record) error {
+	if version.getOrder().Return == nil || ledger.cartReleases[id] != nil {
+		return nil
+	}
+	latest, _, err := ledger.GetRecord(id)
+	if partial := latest.getOrder().Return; partial != nil {
+		ledger.BeginCartRelease(id, &partial.Intent)
+	}
+	return err
+}
+
+// inheritReturnedItem restores the progress of a cart whose return was unfinished where the log ends.
+func (ledger *Ledger) inheritReturnedItem(event *protocol.Event, isPartial bool) error {
+	id, operation := event.GrantID, protocol.Operation(slices.Index(ReturnEventTypes[:], event.Type))
 	record, _, err := ledger.GetRecord(id)
-	item, _ := record.FindItem(event.Pool)
-	if item.Remaining == 0 {
+	index, partial := record.findItemIndex(event.Pool), record.getOrder().Return
+	switch {
+	case index < 0 || record.Items[index].Remaining == 0 || isPartial != (partial != nil):
 		return err
+	case isPartial && (partial.Intent.Operation != operation || record.GetChangeID(new(partial.Intent.GetRequest(id))) != event.ChangeID):
+		return nil
+	case ledger.cartReleases[id] == nil:
+		ledger.BeginCartRelease(id, &CartReleaseRow{Operation: operation, ReleaseID: event.ChangeID, Units: record.SumOwnRemaining()})
 	}
-	if ledger.cartReleases[id] == nil {
-		operation := protocol.Operation(slices.Index(ReturnEventTypes[:], event.Type))
-		ledger.BeginCartRelease(id, &CartReleaseRow{Operation: operation, ReleaseID: event.ChangeID, Units: record.Remaining})
-	}
-	pool := ledger.openPool(item.Pool)
-	pool.changeQuarantine(func() { pool.returnUnits(id, &record, item.Remaining) })
-	ledger.editCartRelease(id).ReturnedItems |= 1 << record.findItemIndex(item.Pool)
+	pool := ledger.openPool(event.Pool)
+	pool.changeQuarantine(func() { pool.returnUnits(id, &record, record.takeReturnedUnits(index)) })
+	ledger.editCartRelease(id).ReturnedItems |= 1 << index
 	return nil
 }
 
 func (ledger *Ledger) finishCartReleases(placement Placement) (err error) {
 	for _, id := range slices.Sorted(maps.Keys(ledger.cartReleases)) {
-		current, row := importer{Ledger: ledger, placement: placement, id: id}, ledger.cartReleases[id]
+		current, row := importer{Ledger: ledger, placement: placement, id: id, imported: &protocol.Import{}}, ledger.cartReleases[id]
 		if current.record, current.found, err = ledger.GetRecord(id); err != nil {
 			return err
 		}
@@ -227,8 +243,9 @@ func (ledger *Ledger) finishCartReleases(placement Placement) (err error) {
 		if row.Operation == protocol.OperationCancel {
 			current.record.HasCancelResult, current.record.IsCancelled = true, true
 		}
-		if current.returnItems(ReturnEventTypes[row.Operation], row.ReleaseID, "", 0); current.found && row.Operation == protocol.OperationRelease {
-			ledger.PutRelease(id, row.ReleaseID, &current.record, ReleaseRecord{Released: row.Units})
+		request := row.GetRequest(id)
+		if current.returnItems(&request); current.found && row.Operation == protocol.OperationRelease {
+			ledger.SaveRelease(&request, &current.record, row.Units)
 		}
 	}
 	return nil

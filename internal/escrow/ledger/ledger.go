@@ -42,8 +42,10 @@ type Ledger struct {
 	loadedHandoffs []LoadedHandoff
 	// cartReleases is by grant id.
 	cartReleases map[string]*CartReleaseRow
-	deletions    DeletionRow
-	sweep        holdSweep
+	// childRows holds the values that this term has written, by parent and child.
+	childRows map[string]map[string]bool
+	deletions DeletionRow
+	sweep     holdSweep
 	// oldestPurge caches the value of the first retention row, or is "".
 	oldestPurge  string
 	dirtyPools   []*Pool
@@ -62,7 +64,7 @@ func Load(store Store) (*Ledger, error) {
 	rows := store.GetRows()
 	ledger := &Ledger{
 		store: store, incarnations: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{},
-		poppedHolds: map[string]string{}, cartReleases: map[string]*CartReleaseRow{},
+		poppedHolds: map[string]string{}, cartReleases: map[string]*CartReleaseRow{}, childRows: map[string]map[string]bool{},
 		holds: rows.GetIndex(expiryIndex).Clone(), unfinishedRows: rows.GetIndex(unfinishedIndex).Clone(),
 	}
 	var firstErr error
@@ -84,7 +86,7 @@ func (ledger *Ledger) loadRow(key string, value []byte) (err error) {
 		_, err = ledger.identity.UnmarshalMsg(value)
 	case incarnationRowPrefix:
 		ledger.incarnations[decodePeer(suffix)], _, err = msgp.ReadUint64Bytes(value)
-	case poolRowPrefix, linkRowPrefix, holdRowPrefix, saleRowPrefix, retentionRowPrefix, handoffTotalsRowPrefix:
+	case poolRowPrefix, linkRowPrefix, holdRowPrefix, saleRowPrefix, retentionRowPrefix, handoffTotalsRowPrefix, childRowPrefix:
 		err = fmt.Errorf("value=%x is malformed", value) // Valid ones are not in preloadIndex.
 	case handoffRowPrefix:
 		loaded := LoadedHandoff{GrantID: suffix}

@@ -70,6 +70,7 @@ func (pool *Pool) GetCounters(includeLinks bool) protocol.PoolCounters {
 		Pool: pool.Name, Limit: pool.row.Limit, Allocated: pool.row.Allocated, Held: pool.row.Held, Quarantined: pool.row.RetiredUnits,
 		Free: pool.free, ReportedCount: pool.reportedCount + pool.row.CountOffset + pool.row.RetiredCount, Deleted: pool.row.IsDeleted, Sale: pool.GetSale().GetStatus(),
 		HasOverdraft: pool.row.OverdraftSites != 0, HasDetachedHandoff: pool.row.DetachedCount > pool.row.SettledCount, Placement: pool.GetSale().FindPlacement(),
+		Parent: protocol.GetParent(pool.GetAncestors()),
 	}
 	if failpoint.IsEnabled("held_counted_twice") {
 		counters.Held *= 2

@@ -2,44 +2,36 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
-
-// Describe returns the current state of an id as clients see it.
-func (record *Record) Describe(id string) protocol.Grant {
-	grant := protocol.Grant{
-		ID: id, Pool: record.Pool, Quantity: record.Quantity, Remaining: record.Remaining,
-		ExpiresAtMillis: record.GetExpiryMillis(), Outcome: record.Outcome, State: record.State, Reference: record.Reference, Channel: record.Channel,
-	}
-	if record.IsCart() {
-		grant.Cart = &protocol.Cart{Items: make([]protocol.Item, len(record.Items))}
-		for index, item := range record.Items {
-			grant.Cart.Items[index] = protocol.Item{Pool: item.Pool, Quantity: item.Quantity, Remaining: item.Remaining}
-		}
-	}
-	return grant
-}
 
 // Grant allocates record.Quantity free units to an id that has no outcome, and saves the record.
 // The grant is a hold if record.ExpiresAtMillis is set.
 func (pool *Pool) Grant(id string, record *Record) {
-	record.PreviousGrantID = pool.allocateUnits(id, record.Quantity, record.ExpiresAtMillis != 0)
+	record.Remaining, record.PreviousGrantID = record.Quantity, pool.allocateUnits(id, record.Quantity, record.ExpiresAtMillis != 0)
 	pool.ledger.saveGrant(id, record)
 }
 
+// allocateUnits is addAllocated for an id that is not yet in the pool's list of grants.
 func (pool *Pool) allocateUnits(id string, units int64, isHold bool) (previousGrantID string) {
+	pool.addAllocated(units, isHold)
+	previousGrantID, pool.row.LastGrantID = pool.row.LastGrantID, id
+	return previousGrantID
+}
+
+func (pool *Pool) addAllocated(units int64, isHold bool) {
 	pool.addFree(-units)
 	row := pool.editRow()
 	if row.Allocated += units; isHold {
 		row.Held += units
 	}
-	previousGrantID, row.LastGrantID = row.LastGrantID, id
-	return previousGrantID
 }
 
 func (ledger *Ledger) saveGrant(id string, record *Record) {
-	record.Outcome, record.State, record.Remaining = protocol.OutcomeGranted, protocol.StateConfirmed, record.Quantity
+	record.Outcome, record.State = protocol.OutcomeGranted, protocol.StateConfirmed
 	cause := change{eventType: protocol.EventGranted}
 	if record.ExpiresAtMillis != 0 {
 		record.State, cause.eventType = protocol.StateHeld, protocol.EventHeld
@@ -61,8 +53,11 @@ func (ledger *Ledger) Confirm(id string, record *Record) {
 		ledger.RemoveHold(id, record)
 	}
 	record.State, record.ConfirmedUnits = protocol.StateConfirmed, record.Remaining
-	for index, item := range record.Items {
-		record.Items[index].ConfirmedUnits = item.Remaining
+	for index := range record.Items {
+		record.Items[index].ConfirmedUnits = record.getOwnRemaining(index)
+	}
+	if order := record.Order; order != nil {
+		order.ConfirmedAddedUnits = slices.Clone(order.AddedUnits)
 	}
 	ledger.putChange(id, record, cause)
 }
@@ -79,10 +74,11 @@ func (ledger *Ledger) SaveConfirmRefusal(id string, record *Record) (isReplay bo
 // SaveDecrease saves the record of an adjustment that has lowered the limit.
 func (ledger *Ledger) SaveDecrease(id string, record *Record) {
 	record.Outcome = protocol.OutcomeGranted
-	ledger.putChange(id, record, change{protocol.EventAdjusted, id, record.Pool, record.Quantity})
+	ledger.putChange(id, record, change{eventType: protocol.EventAdjusted, id: id, pool: record.Pool, units: record.Quantity})
 }
 
-// Release returns some of a grant's units of this pool for a release, a cancel or an expiry, and saves the record.
+// Release returns some of a grant's units of this pool for a release, a cancel, an expiry or an amendment, and saves the
+// record. It ends any PartialReturn.
 func (pool *Pool) Release(id string, record *Record, units int64, eventType protocol.EventType, releaseID string) {
 	pool.returnUnits(id, record, units)
 	if record.State == protocol.StateHeld && record.Remaining == 0 {
@@ -93,7 +89,17 @@ func (pool *Pool) Release(id string, record *Record, units int64, eventType prot
 			record.State = protocol.StateExpired
 		}
 	}
-	pool.ledger.putChange(id, record, change{eventType, releaseID, pool.Name, units})
+	if record.Order != nil {
+		record.Order.Return = nil
+	}
+	pool.ledger.putChange(id, record, makeReturnChange(eventType, releaseID, pool.Name, units))
+}
+
+func makeReturnChange(eventType protocol.EventType, releaseID, pool string, units int64) change {
+	if eventType == protocol.EventAmended {
+		units = -units
+	}
+	return change{eventType: eventType, id: releaseID, pool: pool, units: units}
 }
 
 func (pool *Pool) returnUnits(id string, record *Record, units int64) {
@@ -101,18 +107,22 @@ func (pool *Pool) returnUnits(id string, record *Record, units int64) {
 		panic(fmt.Sprintf("id=%q: release of units=%d with remaining=%d", id, units, item.Remaining))
 	}
 	if !pool.row.IsPurged { // A cart can outlive some of its pools.
-		pool.addFree(units)
-		row := pool.editRow()
-		if row.Allocated -= units; record.State == protocol.StateHeld {
-			row.Held -= units
-		}
+		pool.addAllocated(-units, record.State == protocol.StateHeld)
 	}
 	record.Remaining -= units
-	for index := range record.Items {
-		if record.Items[index].Pool == pool.Name {
-			record.Items[index].Remaining -= units
-		}
+	if index := record.findItemIndex(pool.Name); index >= 0 {
+		record.Items[index].Remaining -= units
 	}
+}
+
+// SaveRelease saves and returns the result of a release that has returned units.
+func (ledger *Ledger) SaveRelease(request *protocol.Request, record *Record, units int64) ReleaseRecord {
+	release := ReleaseRecord{Quantity: request.Quantity, Released: units}
+	release.Pool, release.Remaining, _ = record.SelectReleasedItem(request)
+	if !failpoint.IsEnabled("release_applied_twice") {
+		ledger.PutRelease(request.ID, GetReleaseID(request.ReleaseID, release.Pool), record, release)
+	}
+	return release
 }
 
 // GetRelease returns the saved result of a release id.

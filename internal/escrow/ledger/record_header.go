@@ -43,6 +43,8 @@ type change struct {
 	// pool is "" if the change affects the remaining units of every pool of the grant.
 	pool  string
 	units int64
+	// itemUnits, unless it is nil, replaces both with the units of each item.
+	itemUnits []int64
 }
 
 // getEventUnits is 0 for a deleted pool, because nothing would tell a reader that has passed the purge of a missed event.
@@ -62,19 +64,26 @@ func (ledger *Ledger) getEventUnits(c *change, pool string, remainingUnits int64
 // appendHeader appends the header of a record that lives as long as owner does.
 func (ledger *Ledger) appendHeader(buffer []byte, owner *Record, cause *change) []byte {
 	buffer = binary.LittleEndian.AppendUint64(append(buffer, headerMarker), uint64(max(ledger.wallMillis, 0)))
-	typeAndCount := buffer[len(buffer)-2:]
-	typeAndCount[0], typeAndCount[1] = byte(cause.eventType), byte(len(owner.Items))
+	typeAndCount, choices := buffer[len(buffer)-2:], owner.getOrder().Choices
+	typeAndCount[0], typeAndCount[1] = byte(cause.eventType), byte(len(owner.Items)+len(choices))
 	// The steps of a raise run on two shards, which learn of a deletion at different times.
 	if owner.IsAdjustment || cause.eventType == protocol.EventPurged {
 		typeAndCount[0] |= permanentFlag
 	}
 	if len(owner.Items) == 0 && owner.Pool != "" {
-		typeAndCount[1] = 1
+		typeAndCount[1]++
 		buffer = appendHeaderPool(buffer, owner.Pool, ledger.getEventUnits(cause, owner.Pool, owner.Remaining))
 	}
 	for index := range owner.Items {
 		item := &owner.Items[index]
-		buffer = appendHeaderPool(buffer, item.Pool, ledger.getEventUnits(cause, item.Pool, item.Remaining))
+		units := item.Remaining
+		if cause.itemUnits != nil {
+			units = cause.itemUnits[index]
+		}
+		buffer = appendHeaderPool(buffer, item.Pool, ledger.getEventUnits(cause, item.Pool, units))
+	}
+	for _, name := range choices {
+		buffer = appendHeaderPool(buffer, name, 0)
 	}
 	if cause.eventType == protocol.EventNone {
 		return buffer

@@ -44,7 +44,7 @@ func TestReleaseWithoutHeaderBelongsOnlyToAGrantThatPredatesHeaders(t *testing.T
 }
 
 func FuzzSplitRecord(f *testing.F) {
-	f.Add(loadLedger(f, newLoggedStore()).appendHeader(nil, &Record{Items: []Item{{Pool: "a"}, {Pool: "b"}}}, &change{protocol.EventReleased, "id", "b", 2}))
+	f.Add(loadLedger(f, newLoggedStore()).appendHeader(nil, &Record{Items: []Item{{Pool: "a"}, {Pool: "b"}}}, &change{eventType: protocol.EventReleased, id: "id", pool: "b", units: 2}))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		header, body, _ := splitRecord(value)
 		size := len(body) + len(header.changeID)

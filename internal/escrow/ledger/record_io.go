@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/tinylib/msgp/msgp"
+import (
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
 
 // SetTime sets the time of the records that are written from now on, in Unix milliseconds.
 func (ledger *Ledger) SetTime(wallMillis int64) { ledger.wallMillis = wallMillis }
@@ -18,16 +22,29 @@ func (ledger *Ledger) GetRecord(id string) (record Record, found bool, err error
 }
 
 func (record *Record) decode(header *recordHeader, body []byte) error {
-	_, err := record.UnmarshalMsg(body)
+	body, err := record.UnmarshalMsg(body)
 	if !header.isPresent {
 		record.PredatesHeaders = true
-	} else if len(record.Items) == 0 {
-		name, _, _ := decodeHeaderPool(header.pools)
-		record.Pool = string(name)
+		return err
 	}
-	for index, pools := 0, header.pools; index < len(record.Items); index++ {
+	pools := header.pools
+	takeName := func() string {
 		name, _, size := decodeHeaderPool(pools)
-		record.Items[index].Pool, pools = string(name), pools[size:]
+		pools = pools[size:]
+		return string(name)
+	}
+	if len(record.Items) == 0 {
+		record.Pool = takeName()
+	}
+	for index := range record.Items {
+		record.Items[index].Pool = takeName()
+	}
+	if err == nil && len(body) > 0 {
+		order := record.editOrder()
+		_, err = order.UnmarshalMsg(body)
+		for range min(order.ChoiceCount, protocol.MaxChoices) {
+			order.Choices = append(order.Choices, takeName())
+		}
 	}
 	return err
 }
@@ -45,6 +62,9 @@ func (ledger *Ledger) putChange(id string, record *Record, cause change) {
 	}
 	// Not ledger.encode: the interface conversion would move every record to the heap.
 	ledger.recordBuffer, _ = record.MarshalMsg(header)
+	if record.Order != nil {
+		ledger.recordBuffer, _ = record.Order.MarshalMsg(ledger.recordBuffer)
+	}
 	record.Pool, record.Items = pool, items
 	ledger.store.PutRecord(id, ledger.recordBuffer)
 }

@@ -33,7 +33,7 @@ func (ledger *Ledger) SaveRefusal(request *protocol.Request, refusal Result) {
 		return
 	}
 	switch request.Operation {
-	case protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease, protocol.OperationCancel:
+	case protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease, protocol.OperationCancel, protocol.OperationAmend:
 		isClosed = true
 	default:
 	}
@@ -61,6 +61,9 @@ func GetRefusalKey(request *protocol.Request) string {
 	if request.Cart != nil {
 		for _, item := range request.Cart.Items {
 			key = fmt.Appendf(key, "\x00%s\x00%d", item.Pool, item.Quantity)
+		}
+		if cart := request.Cart; cart.MinQuantity != 0 || cart.RequiredState != protocol.StateNone {
+			key = fmt.Appendf(key, "\x02%d\x02%d", cart.MinQuantity, uint8(cart.RequiredState))
 		}
 	}
 	return string(key)

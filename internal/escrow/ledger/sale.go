@@ -40,8 +40,11 @@ func (pool *Pool) putSaleRow(row saleRow) {
 	pool.ledger.store.PutRow(saleRowPrefix+pool.Name, value)
 }
 
+// deleteSaleRow keeps the ancestors, in which a settlement must count the deleted pool's lost grants.
 func (pool *Pool) deleteSaleRow() {
-	if pool.saleRow.sale != nil {
+	if pool.HasParent() {
+		pool.putSaleRow(saleRow{sale: &protocol.Sale{Ancestors: pool.GetAncestors()}})
+	} else if pool.saleRow.sale != nil {
 		pool.saleRow = saleRow{}
 		pool.ledger.store.DeleteRow(saleRowPrefix + pool.Name)
 	}
@@ -71,7 +74,7 @@ func (pool *Pool) IsAnnouncingSale() bool { return pool != nil && pool.saleRow.i
 
 func (pool *Pool) cloneSale() *protocol.Sale {
 	if sale := pool.saleRow.sale; sale != nil {
-		return &protocol.Sale{OpensAtMillis: sale.OpensAtMillis, Calls: slices.Clone(sale.Calls), RefusedIDHashes: sale.RefusedIDHashes}
+		return &protocol.Sale{OpensAtMillis: sale.OpensAtMillis, Calls: slices.Clone(sale.Calls), RefusedIDHashes: sale.RefusedIDHashes, Ancestors: sale.Ancestors}
 	}
 	return &protocol.Sale{}
 }
@@ -129,7 +132,12 @@ func (pool *Pool) MergeSale(other *protocol.Sale) {
 	}
 	merged := pool.cloneSale()
 	merged.OpensAtMillis, merged.Calls = max(merged.OpensAtMillis, other.OpensAtMillis), append(merged.Calls, other.Calls...)
-	merged.RefusedIDHashes = other.RefusedIDHashes
+	if len(other.RefusedIDHashes) > 0 {
+		merged.RefusedIDHashes = other.RefusedIDHashes
+	}
+	if len(other.Ancestors) > 0 {
+		merged.Ancestors = other.Ancestors
+	}
 	slices.SortStableFunc(merged.Calls, protocol.CompareSaleCalls)
 	isKept := map[[16]byte]bool{}
 	merged.Calls = slices.DeleteFunc(merged.Calls, func(call protocol.SaleCall) (isRepeat bool) {
@@ -137,7 +145,8 @@ func (pool *Pool) MergeSale(other *protocol.Sale) {
 		return isRepeat
 	})
 	merged.DropSupersededIDs()
-	if own := pool.saleRow.sale; own == nil || own.OpensAtMillis != merged.OpensAtMillis || !slices.EqualFunc(own.Calls, merged.Calls, protocol.AreSaleCallsEqual) {
+	if own := pool.saleRow.sale; own == nil || own.OpensAtMillis != merged.OpensAtMillis || len(own.Ancestors) != len(merged.Ancestors) ||
+		!slices.EqualFunc(own.Calls, merged.Calls, protocol.AreSaleCallsEqual) {
 		pool.putSaleRow(saleRow{pool.saleRow.isAnnouncing, merged})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/lease"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/rate"
@@ -93,6 +94,14 @@ func (pool *Pool) SetAccount(account *ledger.Pool) {
 // ProvesSoldOut reports whether the pool has had fewer than quantity unallocated units at some instant since arrivedAt.
 func (pool *Pool) ProvesSoldOut(now, arrivedAt time.Duration, quantity int64) bool {
 	return pool.leases.GetMaxUnallocated(now, arrivedAt) < quantity
+}
+
+// GetBound returns the most units that were unallocated at some instant since arrivedAt, or protocol.NoBound. It accepts a nil pool.
+func (pool *Pool) GetBound(now, arrivedAt time.Duration) int64 {
+	if pool == nil {
+		return protocol.NoBound
+	}
+	return pool.leases.GetMaxUnallocated(now, arrivedAt)
 }
 
 // GetMinCount returns how far the leases let the shard's count fall. A nil pool has none.

@@ -57,7 +57,7 @@ func rankCall(call RecordedCall) int {
 		return 5
 	case call.IsClosure() || request.Operation == protocol.OperationExtend:
 		return 1
-	case request.Operation == protocol.OperationConfirm || request.Quantity != 0:
+	case request.Operation == protocol.OperationConfirm || request.Operation == protocol.OperationAmend || request.Quantity != 0:
 		return 2
 	case call.Response != nil && call.Response.Released == 0: // It may have followed a release of all units.
 		return 4
@@ -82,12 +82,14 @@ func (planned *plannedImport) isOptional() bool {
 func omitUncertainCalls(group []RecordedCall) []RecordedCall {
 	hasOutcome := slices.ContainsFunc(group, func(call RecordedCall) bool { return isDecision(&call.Request) && !call.IsUncertain() })
 	isGranted := slices.ContainsFunc(group, func(call RecordedCall) bool {
-		return !call.IsUncertain() && !call.IsClosure() && call.Request.Operation != protocol.OperationCancel && rankCall(call) < 4
+		return !call.IsUncertain() && !call.IsClosure() && !call.IsSoldOut() && call.Request.Operation != protocol.OperationCancel && rankCall(call) < 4
 	})
 	return slices.DeleteFunc(group, func(call RecordedCall) bool {
 		switch request := &call.Request; {
 		case !call.IsUncertain() || request.Operation == protocol.OperationRelease || request.Operation == protocol.OperationCancel:
 			return false
+		case request.Operation == protocol.OperationAmend: // Its additions may have been sold out.
+			return slices.ContainsFunc(request.Cart.Items, func(item protocol.Item) bool { return item.Quantity > 0 })
 		case request.Operation == protocol.OperationAdjust:
 			return hasOutcome || request.Quantity < 0
 		default:
@@ -97,12 +99,21 @@ func omitUncertainCalls(group []RecordedCall) []RecordedCall {
 }
 
 // groupCalls returns the writes on each id. It omits those that the deletion of their pools has erased, whose ids may have been used again.
-func groupCalls(calls []RecordedCall, isDeleted func(pool string) bool) (groups [][]RecordedCall) {
+func groupCalls(calls []RecordedCall, isDeleted func(operation protocol.Operation, pool string) bool) (groups [][]RecordedCall) {
 	indexes, isErased := map[string]int{}, map[string]bool{}
+	hasLivePool := func(request *protocol.Request) bool {
+		return slices.ContainsFunc(request.ListItems(), func(item protocol.Item) bool { return !isDeleted(request.Operation, item.Pool) })
+	}
+	hasLiveAmendment := map[string]bool{}
+	for _, call := range calls {
+		if call.Request.Operation == protocol.OperationAmend && !call.IsUncertain() && !call.IsSoldOut() && hasLivePool(&call.Request) {
+			hasLiveAmendment[call.Request.ID] = true
+		}
+	}
 	for _, call := range calls {
 		request := &call.Request
 		if isDecision(request) {
-			isErased[request.ID] = !slices.ContainsFunc(request.ListItems(), func(item protocol.Item) bool { return !isDeleted(item.Pool) })
+			isErased[request.ID] = !hasLivePool(request) && !hasLiveAmendment[request.ID]
 		}
 		index, found := indexes[request.ID]
 		switch {
@@ -123,9 +134,47 @@ func groupCalls(calls []RecordedCall, isDeleted func(pool string) bool) (groups 
 	return slices.DeleteFunc(groups, func(group []RecordedCall) bool { return len(group) == 0 })
 }
 
+// isDeletedFor reports whether pool is deleted, and for a sale also its ancestors.
+func (s *settlement) isDeletedFor(operation protocol.Operation, pool string) bool {
+	return s.getPool(pool).IsDeleted && !(operation.IsSale() && slices.ContainsFunc(s.listLineage(pool), func(name string) bool { return !s.getPool(name).IsDeleted }))
+}
+
+// checkPoolsKnown fails if a write has taken units of a pool that nothing has created.
+func (s *settlement) checkPoolsKnown(group []RecordedCall) error {
+	for _, call := range group {
+		items := call.Request.ListItems()
+		switch {
+		case call.IsSoldOut() || !isDecision(&call.Request) && (call.Request.Operation != protocol.OperationAmend || call.IsUncertain()):
+			continue
+		case call.Request.IsChoice():
+			items = []protocol.Item{{Pool: cmp.Or(call.Response, &protocol.Response{}).Grant.Pool}}
+		}
+		for _, item := range items {
+			for _, pool := range s.listLineage(item.Pool) {
+				if !s.isPoolKnown(pool) {
+					return fmt.Errorf("line=%d: no shard knows pool=%q; add its creation to the file", call.LineNumber, pool)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// addLineages tells the shard the ancestors of each pool that the calls name.
+func (s *settlement) addLineages(planned *plannedImport) {
+	planned.Lineages = nil
+	for _, call := range planned.Calls {
+		for _, item := range call.Request.ListItems() {
+			if lineage := s.listLineage(item.Pool); len(lineage) > 1 && !slices.ContainsFunc(planned.Lineages, func(known []string) bool { return known[0] == item.Pool }) {
+				planned.Lineages = append(planned.Lineages, lineage)
+			}
+		}
+	}
+}
+
 // planCalls returns the imports that the frozen shards need for calls. Every other shard has all that it has acknowledged.
 func (s *settlement) planCalls(calls []RecordedCall) (imports []*plannedImport, err error) {
-	for _, group := range groupCalls(calls, func(pool string) bool { return s.getPool(pool).IsDeleted }) {
+	for _, group := range groupCalls(calls, s.isDeletedFor) {
 		if isUncertainRaise(&group[0].ImportedCall) && (!s.isFrozen(s.Cluster.GetOrigin(group[0].Request.Pool)) || !s.isPoolKnown(group[0].Request.Pool) ||
 			slices.ContainsFunc(group, func(call RecordedCall) bool { return !call.IsUncertain() })) {
 			if group = group[1:]; len(group) == 0 {
@@ -142,9 +191,8 @@ func (s *settlement) planCalls(calls []RecordedCall) (imports []*plannedImport, 
 		if !needsMint && (!s.isFrozen(home) || strings.HasPrefix(first.Request.ID, s.Cluster.FormatIDPrefix(home))) {
 			continue
 		}
-		items := first.Request.ListItems()
-		if index := slices.IndexFunc(items, func(item protocol.Item) bool { return !s.isPoolKnown(item.Pool) }); index >= 0 && isDecision(&first.Request) && !first.IsSoldOut() {
-			return nil, fmt.Errorf("line=%d: no shard knows pool=%q; add its creation to the file", first.LineNumber, items[index].Pool)
+		if err := s.checkPoolsKnown(group); err != nil {
+			return nil, err
 		}
 		if imports = append(imports, atHome); needsMint {
 			first.Request.Operation = protocol.OperationIncreaseLimit
@@ -186,6 +234,7 @@ func (current *task) requestNextPage(step protocol.RecoveryStep, report *protoco
 func (s *settlement) sendImports(imports []*plannedImport, isDryRun bool) error {
 	byShard := map[topology.ShardID][]*plannedImport{}
 	for _, planned := range imports {
+		s.addLineages(planned)
 		byShard[planned.shard] = append(byShard[planned.shard], planned)
 	}
 	err := sendInPages(s.Coordinator, byShard, func(request *protocol.RecoveryRequest, planned *plannedImport) {

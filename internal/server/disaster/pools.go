@@ -15,6 +15,7 @@ type poolSum struct {
 	// Settlement has the counters that the origin must take.
 	protocol.Settlement
 	isKnown, hasCreation   bool
+	parent                 string
 	allocated, quarantined int64
 	// importedUnits is the planned change of quarantined.
 	importedUnits int64
@@ -82,22 +83,42 @@ func (s *settlement) addRecordedPools() error {
 			if (pool.hasCreation || pool.CreatedLimit != 0) && !pool.IsDeleted && pool.CreatedLimit != request.Quantity {
 				return fmt.Errorf("line=%d: pool=%q was created with limit=%d", call.LineNumber, pool.Pool, pool.CreatedLimit)
 			}
+			parent := protocol.GetParent(request.GetAncestors())
+			if (pool.hasCreation || pool.parent != "") && !pool.IsDeleted && pool.parent != parent {
+				return fmt.Errorf("line=%d: pool=%q was created with parent=%q", call.LineNumber, pool.Pool, pool.parent)
+			}
 			pool.addCreation(request)
-		case isDecision(request):
+		case request.IsChoice() && call.Response != nil:
+			isUsed[call.Response.Grant.Pool] = true
+		case isDecision(request) || request.Operation == protocol.OperationAmend:
 			for _, item := range request.ListItems() {
 				isUsed[item.Pool] = true
 			}
 		}
 	}
-	for _, request := range uncertainCreations {
-		if isUsed[request.Pool] && !s.isPoolKnown(request.Pool) {
-			s.getPool(request.Pool).addCreation(request)
+	for range protocol.MaxPoolLevels {
+		for _, pool := range s.pools {
+			isUsed[pool.parent] = true
+		}
+		for _, request := range uncertainCreations {
+			if isUsed[request.Pool] && !s.isPoolKnown(request.Pool) {
+				s.getPool(request.Pool).addCreation(request)
+			}
 		}
 	}
 	return nil
 }
 
+// listLineage returns a pool and its ancestors.
+func (s *settlement) listLineage(pool string) (lineage []string) {
+	for ; pool != "" && len(lineage) < protocol.MaxPoolLevels; pool = s.getPool(pool).parent {
+		lineage = append(lineage, pool)
+	}
+	return lineage
+}
+
 func (pool *poolSum) addCreation(request *protocol.Request) {
+	pool.parent = protocol.GetParent(request.GetAncestors())
 	if pool.isKnown, pool.CreatedLimit = true, request.Quantity; request.Query != nil && request.Query.OpensAtMillis != 0 {
 		pool.addSale(&protocol.Sale{OpensAtMillis: request.Query.OpensAtMillis})
 	}
@@ -105,7 +126,7 @@ func (pool *poolSum) addCreation(request *protocol.Request) {
 
 func (s *settlement) addPart(shard topology.ShardID, phase protocol.RecoveryPhase, part *protocol.RecoveryPool) {
 	pool := s.getPool(part.Pool)
-	if part.IsDeleted {
+	if pool.parent = cmp.Or(pool.parent, protocol.GetParent(part.Sale.GetAncestors())); part.IsDeleted {
 		pool.IsDeleted, pool.tombstoneShards = true, append(pool.tombstoneShards, shard)
 		return
 	}
@@ -125,7 +146,7 @@ func (s *settlement) addPart(shard topology.ShardID, phase protocol.RecoveryPhas
 
 func (pool *poolSum) addSale(sale *protocol.Sale) {
 	if sale != nil && !slices.ContainsFunc(pool.Sales, func(known protocol.Sale) bool {
-		return known.OpensAtMillis == sale.OpensAtMillis && slices.EqualFunc(known.Calls, sale.Calls, protocol.AreSaleCallsEqual)
+		return known.OpensAtMillis == sale.OpensAtMillis && len(known.Ancestors) == len(sale.Ancestors) && slices.EqualFunc(known.Calls, sale.Calls, protocol.AreSaleCallsEqual)
 	}) {
 		pool.Sales = append(pool.Sales, *sale)
 	}
@@ -156,6 +177,9 @@ func (s *settlement) settlePools() error {
 			targets = slices.DeleteFunc(slices.Clone(shards), func(shard topology.ShardID) bool { return slices.Contains(pool.tombstoneShards, shard) })
 		case pool.hasCreation:
 			targets = append(slices.Clip(pool.frozenShards), s.Cluster.GetOrigin(pool.Pool))
+			if parentOrigin := s.Cluster.GetOrigin(pool.parent); pool.parent != "" && s.isFrozen(parentOrigin) {
+				targets = append(targets, parentOrigin) // It registers the child again.
+			}
 		}
 		for _, shard := range targets {
 			byShard[shard] = append(byShard[shard], &pool.Settlement)

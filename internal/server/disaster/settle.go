@@ -178,6 +178,7 @@ func (s *settlement) planSurpluses() (grants []*plannedImport) {
 			result.GrantID = fmt.Sprintf("@%s:assumed-sold-%d-%x", s.Cluster.FormatShard(home), s.Cluster.CountRecoveries(), hash[:12])
 			request := protocol.Request{Operation: protocol.OperationGrant, ID: result.GrantID, Pool: pool.Pool, Quantity: result.Surplus}
 			grants = append(grants, newImport(home, RecordedCall{ImportedCall: protocol.ImportedCall{Request: request}}))
+			grants[len(grants)-1].OmitsParents = pool.parent != ""
 		}
 		if !pool.IsDeleted && (result.Quarantined != 0 || result.Surplus != 0) {
 			s.result.Pools = append(s.result.Pools, result)

@@ -23,34 +23,45 @@ func (object *object) takeCart() (firstPool string, cart *protocol.Cart) {
 	if object.hasField(fieldPool) || object.hasField(fieldQuantity) {
 		object.fail("field items excludes the fields pool and quantity")
 	}
-	items, err := parseItems(object.takeValue(fieldItems))
+	if object.hasField(fieldAnyOf) || object.hasField(fieldMinQuantity) {
+		object.fail("field items excludes the fields any_of and min_quantity")
+	}
+	items, err := parseItems("items", object.takeValue(fieldItems))
 	if err != nil {
 		object.fail("%w", err)
 		return "", nil
 	}
 	firstPool = items[0].Pool
-	slices.SortFunc(items, func(left, right protocol.Item) int { return strings.Compare(left.Pool, right.Pool) })
-	for index, item := range items[1:] {
-		if item.Pool == items[index].Pool {
-			object.fail("items lists pool=%q more than once", item.Pool)
-		}
+	if pool := sortItems(items); pool != "" {
+		object.fail("items lists pool=%q more than once", pool)
 	}
 	return firstPool, &protocol.Cart{Items: items}
 }
 
+// sortItems returns a pool that occurs twice, or "".
+func sortItems(items []protocol.Item) (repeatedPool string) {
+	slices.SortFunc(items, func(left, right protocol.Item) int { return strings.Compare(left.Pool, right.Pool) })
+	for index := 1; index < len(items); index++ {
+		if items[index].Pool == items[index-1].Pool {
+			return items[index].Pool
+		}
+	}
+	return ""
+}
+
 // parseItems takes a value whose syntax is valid.
-func parseItems(value jsontext.Value) ([]protocol.Item, error) {
+func parseItems(fieldName string, value jsontext.Value) ([]protocol.Item, error) {
 	const typicalItemCount = 4
 	decoder := itemDecoderPool.Get().(*bodyDecoder)
 	defer itemDecoderPool.Put(decoder)
 	decoder.start(value)
 	if value.Kind() != '[' || decoder.readDelimiter() != nil || decoder.PeekKind() == ']' {
-		return nil, fmt.Errorf("items=%s must be an array of 1 to %d objects", formatExcerpt(value), protocol.MaxCartItems)
+		return nil, fmt.Errorf("%s=%s must be an array of 1 to %d objects", fieldName, formatExcerpt(value), protocol.MaxCartItems)
 	}
 	items := make([]protocol.Item, 0, typicalItemCount)
 	for decoder.PeekKind() != ']' {
 		if len(items) == protocol.MaxCartItems {
-			return nil, fmt.Errorf("items has more than %d elements", protocol.MaxCartItems)
+			return nil, fmt.Errorf("%s has more than %d elements", fieldName, protocol.MaxCartItems)
 		}
 		var element object
 		if err := decoder.readObject(&element); err != nil {
@@ -58,19 +69,36 @@ func parseItems(value jsontext.Value) ([]protocol.Item, error) {
 		}
 		pool, quantity := element.takeItem()
 		if err := element.finish(); err != nil {
-			return nil, fmt.Errorf("items[%d]: %w", len(items), err)
+			return nil, fmt.Errorf("%s[%d]: %w", fieldName, len(items), err)
 		}
 		items = append(items, protocol.Item{Pool: pool, Quantity: quantity})
 	}
 	return items, nil
 }
 
-// appendRequestedUnits appends the members of a grant request that say what it is for.
-func appendRequestedUnits(output []byte, request *protocol.Request) []byte {
-	if request.Cart != nil {
+// appendGrantedUnits appends the members that say what a grant request has got.
+func appendGrantedUnits(output []byte, request *protocol.Request, grant *protocol.Grant) []byte {
+	switch {
+	case request.Cart == nil:
+		return appendItem(append(output, ','), request.Pool, request.Quantity)
+	case request.IsChoice():
+		return appendItem(append(output, ','), grant.Pool, grant.Quantity)
+	default:
 		return appendItems(output, request.Cart.Items, false)
 	}
-	return appendItem(append(output, ','), request.Pool, request.Quantity)
+}
+
+// appendCartRequest is the inverse of the parsers that set request.Cart.
+func appendCartRequest(output []byte, request *protocol.Request) []byte {
+	switch items := request.Cart.Items; {
+	case request.Operation == protocol.OperationAmend:
+		return appendAmendment(output, request.Cart)
+	case request.IsChoice():
+		return appendChoice(output, request.Cart)
+	default: // The first item selects the pool whose width the result reports.
+		first := slices.IndexFunc(items, func(item protocol.Item) bool { return item.Pool == request.Pool })
+		return appendItems(output, slices.Concat(items[first:], items[:first]), false)
+	}
 }
 
 func appendItem(output []byte, pool string, quantity int64) []byte {
@@ -78,7 +106,12 @@ func appendItem(output []byte, pool string, quantity int64) []byte {
 }
 
 func appendItems(output []byte, items []protocol.Item, hasRemaining bool) []byte {
-	output = append(output, `,"items":[`...)
+	return appendItemList(append(output, `,"items":`...), items, hasRemaining)
+}
+
+// appendItemList takes at least one item.
+func appendItemList(output []byte, items []protocol.Item, hasRemaining bool) []byte {
+	output = append(output, '[')
 	for _, item := range items {
 		if output = appendItem(append(output, '{'), item.Pool, item.Quantity); hasRemaining {
 			output = appendInteger(output, `,"remaining":`, item.Remaining)

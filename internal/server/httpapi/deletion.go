@@ -42,9 +42,10 @@ const deletionKeyAdvice = "; once a deletion without a key has been refused, a n
 
 // keylessDeletionExplanations must also hold for a later request, since all deletions without a key share one result.
 var keylessDeletionExplanations = map[protocol.Code]string{
-	protocol.CodePoolNotFound: "does not exist" + deletionKeyAdvice,
-	protocol.CodePoolExists:   "was created after an earlier deletion, of which this may be a delayed copy" + deletionKeyAdvice,
-	protocol.CodePoolInUse:    "had allocated units, which only force=true deletes" + deletionKeyAdvice,
+	protocol.CodePoolNotFound:    "does not exist" + deletionKeyAdvice,
+	protocol.CodePoolExists:      "was created after an earlier deletion, of which this may be a delayed copy" + deletionKeyAdvice,
+	protocol.CodePoolHasChildren: "was a child of the pool, and must be deleted first" + deletionKeyAdvice,
+	protocol.CodePoolInUse:       "had allocated units, which only force=true deletes" + deletionKeyAdvice,
 }
 
 // checkDeletion rejects a deletion without force that cannot succeed, before it would drain the other

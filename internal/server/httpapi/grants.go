@@ -66,6 +66,10 @@ func (exchange *Exchange) parseExtensionCall() protocol.Request {
 	return parseExtension(exchange.parseBody(), exchange.parameter, exchange.getIdempotencyKey())
 }
 
+func (exchange *Exchange) parseAmendmentCall() protocol.Request {
+	return parseAmendment(exchange.parseBody(), exchange.parameter, exchange.getIdempotencyKey())
+}
+
 func (exchange *Exchange) parseCancelCall() protocol.Request {
 	return parseCancel(exchange.parseBody(), exchange.parameter)
 }

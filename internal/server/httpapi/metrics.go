@@ -32,6 +32,7 @@ var operationNames = [...]string{
 	protocol.OperationRelease:      "release",
 	protocol.OperationCancel:       "cancel",
 	protocol.OperationExtend:       "extend",
+	protocol.OperationAmend:        "amend",
 	protocol.OperationAdjust:       "adjust",
 	protocol.OperationCreatePool:   "create_pool",
 	protocol.OperationDeletePool:   "delete_pool",

@@ -43,6 +43,11 @@ const (
 	fieldIfState
 	fieldResponse
 	fieldDurability
+	fieldParent
+	fieldAnyOf
+	fieldMinQuantity
+	fieldAdd
+	fieldRemove
 	fieldCount
 )
 
@@ -50,6 +55,7 @@ var fieldNames = [fieldCount]string{
 	"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "opens_at",
 	"reference", "channel", "closes_at", "windows", "timeout_ms",
 	"count", "items", "if_state", "response", "durability",
+	"parent", "any_of", "min_quantity", "add", "remove",
 }
 
 // bodyDecoder reads one request body.

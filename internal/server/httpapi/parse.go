@@ -71,9 +71,12 @@ func parseIdempotencyKey(header []byte) (string, error) {
 
 func parseGrant(body *object, idempotencyKey []byte) protocol.Request {
 	request := protocol.Request{Operation: protocol.OperationGrant, ID: body.takeID(idempotencyKey), IsRemote: body.takeDurability()}
-	if body.hasField(fieldItems) {
+	switch {
+	case body.hasField(fieldItems):
 		request.Pool, request.Cart = body.takeCart()
-	} else {
+	case body.hasField(fieldAnyOf) || body.hasField(fieldMinQuantity):
+		body.takeChoice(&request)
+	default:
 		request.Pool, request.Quantity = body.takeItem()
 	}
 	request.Reference, request.Channel = body.takeReference(), body.takeChannel()
@@ -167,6 +170,11 @@ func parsePoolCreation(body *object, pool string, cluster *topology.Cluster) pro
 		Query:     &protocol.Query{},
 	}
 	request.Query.OpensAtMillis = body.takeTime(fieldOpensAt)
+	if body.hasField(fieldParent) {
+		if request.Query.Ancestors = []string{body.takeName(fieldParent)}; request.Query.Ancestors[0] == pool {
+			body.fail("parent=%q must be another pool", pool)
+		}
+	}
 	request.Query.SiteWeights = body.takeSiteWeights(cluster, false)
 	return request
 }
@@ -221,8 +229,10 @@ func parseBatchItem(item *object) protocol.Request {
 		return parseCancel(item, item.takeName(fieldGrantID))
 	case "extend":
 		return parseExtension(item, item.takeName(fieldGrantID), nil)
+	case "amend":
+		return parseAmendment(item, item.takeName(fieldGrantID), nil)
 	default:
-		item.fail("op=%s must be grant, release, confirm, extend or cancel", strconv.Quote(formatExcerpt(operation)))
+		item.fail("op=%s must be grant, release, confirm, extend, amend or cancel", strconv.Quote(formatExcerpt(operation)))
 		return protocol.Request{}
 	}
 }

@@ -96,6 +96,13 @@ var refusals = [...]refusal{
 	protocol.CodeOutOfScope: {ProblemForbidden, false, "has a pool or a channel outside the token's scope"},
 	protocol.CodeTooManySaleCalls: {problemInvalidRequest, true, fmt.Sprintf("has reached its limit of %d open and close calls, of %d calls before a placement or a schedule, or of %d windows",
 		protocol.MaxSaleCalls, protocol.MaxCallsBeforePlacement, protocol.MaxPoolWindows)},
+	protocol.CodeOtherParent: {newProblem(http.StatusConflict, "pool_exists", ""), true, "was created with another parent, or with none"},
+	protocol.CodePoolHasChildren: {newProblem(http.StatusConflict, "pool_in_use", ""), true,
+		"is a child of the pool, and must be deleted first; if its creation was interrupted, repeat that before"},
+	protocol.CodeTooManyLevels: {problemInvalidRequest, true, fmt.Sprintf("cannot be named in field parent, because it is at level %d of %[1]d", protocol.MaxPoolLevels)},
+	protocol.CodeOrderTooLarge: {problemInvalidRequest, false, fmt.Sprintf("would exceed %d pools, or quantity=%d in one of them, with field add",
+		protocol.MaxCartItems, int64(protocol.MaxUnits))},
+	protocol.CodeHeld:       {newProblem(http.StatusConflict, "held", ""), false, "is a hold, and not confirmed"},
 	protocol.CodeSingleSite: {problemInvalidRequest, false, "has durability=remote, but the cluster has only one site"},
 	protocol.CodeCopyUnreachable: {newUnavailableProblem("copy_unreachable"), false,
 		"is decided, but no other site has synced the result; a repeat without durability=remote returns it"},
@@ -128,9 +135,22 @@ func appendPendingChange(output []byte, request *protocol.Request, pendingSites 
 	return append(output, "]}"...)
 }
 
+// namesOnePoolOfSeveral reports whether the request involves other pools than response.Grant.Pool, such as a parent.
+func namesOnePoolOfSeveral(request *protocol.Request, response *protocol.Response) bool {
+	switch pool := response.Grant.Pool; {
+	case request.Cart != nil:
+		return true
+	case request.Operation == protocol.OperationGrant:
+		return pool != "" && (pool != request.Pool || response.Code == protocol.CodeSoldOut)
+	default:
+		return pool != "" && request.ID == ""
+	}
+}
+
 func appendRefusal(output []byte, request *protocol.Request, response *protocol.Response) []byte {
 	refusal, pool := &refusals[response.Code], request.Pool
-	if request.Cart != nil || pool == "" {
+	hasPoolMember := namesOnePoolOfSeveral(request, response)
+	if hasPoolMember || pool == "" {
 		pool = response.Grant.Pool
 	}
 	subject, value := `"id=`, request.ID
@@ -153,7 +173,7 @@ func appendRefusal(output []byte, request *protocol.Request, response *protocol.
 	output = appendEscaped(output, value)
 	output = append(output, ' ')
 	output = append(append(output, explanation...), '"')
-	if request.Cart != nil && pool != "" {
+	if hasPoolMember && pool != "" {
 		output = appendString(append(output, `,"pool":`...), pool)
 	}
 	return append(output, '}')

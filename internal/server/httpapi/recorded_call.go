@@ -54,6 +54,7 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 	var body struct {
 		Code      string    `json:"code"`
 		Pool      string    `json:"pool"`
+		Quantity  int64     `json:"quantity"`
 		State     string    `json:"state"`
 		ExpiresAt time.Time `json:"expires_at"`
 		Released  *int64    `json:"released"`
@@ -63,6 +64,7 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 		Limit     *int64    `json:"limit"`
 		Items     []struct {
 			Pool      string `json:"pool"`
+			Quantity  int64  `json:"quantity"`
 			Remaining int64  `json:"remaining"`
 		} `json:"items"`
 	}
@@ -70,16 +72,16 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 		return nil, false, fmt.Errorf("response=%s must be the body of a response: %w", formatExcerpt(value), err)
 	}
 	response = &protocol.Response{Code: protocol.CodeOK, Grant: protocol.Grant{
-		Pool: body.Pool, Remaining: body.Remaining, State: protocol.State(max(slices.Index(stateNames[:], body.State), 0)), ExpiresAtMillis: max(body.ExpiresAt.UnixMilli(), 0),
+		Pool: body.Pool, Quantity: body.Quantity, Remaining: body.Remaining, State: protocol.State(max(slices.Index(stateNames[:], body.State), 0)), ExpiresAtMillis: max(body.ExpiresAt.UnixMilli(), 0),
 	}}
 	for _, item := range body.Items {
 		response.Grant.Cart = cmp.Or(response.Grant.Cart, &protocol.Cart{})
-		response.Grant.Cart.Items = append(response.Grant.Cart.Items, protocol.Item{Pool: item.Pool, Remaining: item.Remaining})
+		response.Grant.Cart.Items = append(response.Grant.Cart.Items, protocol.Item{Pool: item.Pool, Quantity: item.Quantity, Remaining: item.Remaining})
 	}
 	switch {
 	case body.Code == problemOverloaded.code:
 		response.Code = protocol.CodeTimeout
-	case body.Code == refusals[protocol.CodeSoldOut].problem.code && (operation == protocol.OperationGrant || operation == protocol.OperationAdjust):
+	case body.Code == refusals[protocol.CodeSoldOut].problem.code && (operation.IsSale() || operation == protocol.OperationAdjust):
 		response.Code = protocol.CodeSoldOut
 	case body.Code == refusals[protocol.CodeCancelled].problem.code && operation == protocol.OperationGrant:
 		response.Code = protocol.CodeCancelled

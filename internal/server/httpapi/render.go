@@ -46,12 +46,14 @@ func getStatusCode(request *protocol.Request, response *protocol.Response) int {
 	}
 }
 
+var editOperations = []protocol.Operation{protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationAmend}
+
 // getGrantState returns the current state beside a replay that has read the grant, and otherwise "".
 func getGrantState(request *protocol.Request, response *protocol.Response) string {
 	if !response.Replayed {
 		return ""
 	}
-	status, isEdit := getStatusCode(request, response), request.Operation == protocol.OperationConfirm || request.Operation == protocol.OperationExtend
+	status, isEdit := getStatusCode(request, response), slices.Contains(editOperations, request.Operation)
 	isSuccess := isEdit && status == http.StatusOK || request.Operation == protocol.OperationGrant && status == http.StatusCreated
 	switch {
 	case isSuccess && response.GrantState == protocol.StateNone: // The shard waits for a settlement.
@@ -75,7 +77,7 @@ func appendResponse(output []byte, request *protocol.Request, response *protocol
 	switch request.Operation {
 	case protocol.OperationGrant:
 		output = appendString(append(output, `{"id":`...), request.ID)
-		output = appendOutcome(appendRequestedUnits(output, request), protocol.OutcomeGranted)
+		output = appendOutcome(appendGrantedUnits(output, request, &response.Grant), protocol.OutcomeGranted)
 		output = appendExpiry(output, response.Grant.ExpiresAtMillis)
 	case protocol.OperationRelease:
 		output = appendInteger(output, `{"released":`, response.Released)
@@ -87,7 +89,7 @@ func appendResponse(output []byte, request *protocol.Request, response *protocol
 	case protocol.OperationCreatePool:
 		output = appendString(append(output, `{"name":`...), request.Pool)
 		output = appendInteger(output, `,"limit":`, request.Quantity)
-		output = appendOpeningTime(output, request.Query.OpensAtMillis)
+		output = appendOpeningTime(appendParent(output, protocol.GetParent(request.Query.Ancestors)), request.Query.OpensAtMillis)
 	case protocol.OperationOpenPool, protocol.OperationClosePool, protocol.OperationPlacePool, protocol.OperationSchedulePool:
 		output = appendSaleResult(output, request)
 	case protocol.OperationDeletePool:
@@ -132,6 +134,13 @@ func appendLabels(output []byte, reference, channel string) []byte {
 	return output
 }
 
+func appendParent(output []byte, parent string) []byte {
+	if parent == "" {
+		return output
+	}
+	return appendString(append(output, `,"parent":`...), parent)
+}
+
 func appendExpiry(output []byte, expiresAtMillis int64) []byte {
 	if expiresAtMillis == 0 {
 		return output
@@ -142,7 +151,7 @@ func appendExpiry(output []byte, expiresAtMillis int64) []byte {
 
 func appendPoolStatus(output []byte, pool *poolview.PoolStatus) []byte {
 	output = appendString(append(output, `{"name":`...), pool.Name)
-	output = appendInteger(output, `,"limit":`, pool.Limit)
+	output = appendParent(appendInteger(output, `,"limit":`, pool.Limit), pool.Parent)
 	output = appendInteger(output, `,"allocated":`, pool.Allocated)
 	if pool.UnverifiedExcess > 0 {
 		output = appendInteger(output, `,"unverified_excess":`, pool.UnverifiedExcess)

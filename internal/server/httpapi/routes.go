@@ -54,6 +54,7 @@ var routes = compileRoutes([]Route{
 	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/confirm", Role: credentials.RoleSell, parseCall: (*Exchange).parseConfirmCall, HasBody: true},
 	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/cancel", Role: credentials.RoleSell, parseCall: (*Exchange).parseCancelCall, HasBody: true},
 	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/extensions", Role: credentials.RoleSell, parseCall: (*Exchange).parseExtensionCall, HasBody: true},
+	{Method: http.MethodPost, Pattern: "/v1/grants/{id}/amendments", Role: credentials.RoleSell, parseCall: (*Exchange).parseAmendmentCall, HasBody: true},
 	{Method: http.MethodGet, Pattern: "/v1/grants/{id}", Role: credentials.RoleRead, parseCall: (*Exchange).parseGetCall},
 	{Method: http.MethodGet, Pattern: "/v1/pools", Role: credentials.RoleRead, handle: (*Server).handleListPools, QueryNames: []string{"prefix", repeatableQueryName, "deleted", "cursor", "limit"}},
 	{Method: http.MethodPut, Pattern: "/v1/pools/{pool}", Role: credentials.RoleAdmin, handle: (*Server).handleCreatePool, HasBody: true},

@@ -21,7 +21,7 @@ var (
 	scopedOperations = []protocol.Operation{
 		protocol.OperationGrant, protocol.OperationGetGrant, protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease,
 		protocol.OperationCancel, protocol.OperationAdjust, protocol.OperationCreatePool, protocol.OperationOpenPool, protocol.OperationClosePool,
-		protocol.OperationSchedulePool, protocol.OperationPlacePool,
+		protocol.OperationSchedulePool, protocol.OperationPlacePool, protocol.OperationAmend,
 	}
 )
 
@@ -82,6 +82,9 @@ func applyScope(scope credentials.Scope, request *protocol.Request) error {
 		if item.Pool != "" && !scope.HasPool(item.Pool) {
 			return checkPoolScope(scope, "pool", item.Pool)
 		}
+	}
+	if parent := protocol.GetParent(request.GetAncestors()); parent != "" && !scope.HasPool(parent) {
+		return checkPoolScope(scope, "parent", parent)
 	}
 	if request.ID != "" && !scope.HasID(request.ID) {
 		return fmt.Errorf("id=%q is %w: expected the prefix %q, after any @SITE: part", request.ID, errOutOfScope, scope.IDPrefix)

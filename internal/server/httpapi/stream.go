@@ -216,10 +216,7 @@ func AppendStreamCall(output []byte, request *protocol.Request) []byte {
 	}
 	output = appendString(append(output, `{"op":`...), operation)
 	if request.Cart != nil {
-		// The first item selects the pool whose width the result reports.
-		items := request.Cart.Items
-		first := slices.IndexFunc(items, func(item protocol.Item) bool { return item.Pool == request.Pool })
-		output = appendItems(output, slices.Concat(items[first:], items[:first]), false)
+		output = appendCartRequest(output, request)
 	} else if request.Pool != "" {
 		output = appendString(append(output, `,"pool":`...), request.Pool)
 	}

@@ -108,6 +108,7 @@ func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 		Deleted:     sum.Deleted || counters.Deleted,
 		Sale:        sum.Sale.Merge(counters.Sale),
 		Placement:   protocol.SelectLaterCall(sum.Placement, counters.Placement),
+		Parent:      cmp.Or(sum.Parent, counters.Parent),
 		AttemptRate: sum.AttemptRate + counters.AttemptRate,
 		KnownLimit:  sum.KnownLimit.Merge(counters.KnownLimit),
 

@@ -10,6 +10,7 @@ import (
 // PoolStatus holds a pool's cluster-wide figures.
 type PoolStatus struct {
 	Name      string
+	Parent    string
 	Limit     int64
 	Allocated int64
 	// UnverifiedExcess is the allocated units that the shards reported beyond Allocated. They are oversold, or were counted
@@ -130,7 +131,7 @@ func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool,
 		allocated = min(allocated, limit-available)
 	}
 	return PoolStatus{
-		Name: sum.Pool, Limit: limit, Allocated: allocated, Held: min(sum.Held, allocated), Available: available, Complete: complete,
+		Name: sum.Pool, Parent: sum.Parent, Limit: limit, Allocated: allocated, Held: min(sum.Held, allocated), Available: available, Complete: complete,
 		Quarantined: max(quarantined, 0), UnverifiedExcess: max(sum.Allocated-allocated, 0), AttemptRate: float64(sum.AttemptRate),
 		IsClosed: !sum.Sale.IsOpen("", nowMillis), Sale: sum.Sale, OpensAtMillis: sum.Sale.OpensAtMillis,
 	}

@@ -1,0 +1,83 @@
+package allocator
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
+
+// "Amendments" in spec/orders.md.
+
+// amendment waits for its additions like a cart.
+type amendment struct {
+	*ledger.Amendment
+	// expiresAt is when the hold is due, or deadline.Never.
+	expiresAt time.Duration
+	// apply completes the call, or starts its removals.
+	apply func(*call)
+}
+
+func (editor *grantEditor) executeAmendment(current *call, record *ledger.Record) {
+	request, decider := &current.request, editor.releaser.decider
+	saved, isReplay, err := editor.ledger.GetAmendment(request, record)
+	switch {
+	case editor.recordError(err):
+	case isReplay && !saved.MatchesRequest(request):
+		editor.calls.completeWithCode(current, protocol.CodeIDConflict)
+	case isReplay:
+		editor.completeWithState(current, &protocol.Response{Code: saved.Code, Replayed: true, Grant: saved.Grant}, record)
+	case record.Remaining == 0 || record.State != cmp.Or(request.Cart.RequiredState, record.State):
+		code := getHoldCode(record)
+		if record.IsCancelled {
+			code = protocol.CodeCancelled
+		} else if code == protocol.CodeOK {
+			code = protocol.CodeHeld
+		}
+		decider.refuseAmendment(current, record, code, "")
+	case record.FindExcessRemoval(request) != "":
+		editor.calls.failForPool(current, editor.pools.touchPool(record.FindExcessRemoval(request)), protocol.CodeReleaseExceedsGrant)
+	default:
+		editor.startAmendment(current, record)
+	}
+}
+
+func (editor *grantEditor) startAmendment(current *call, record *ledger.Record) {
+	plan, code := ledger.PlanAmendment(&current.request, record, editor.ledger.GetAncestors)
+	if code != protocol.CodeOK {
+		editor.calls.completeWithCode(current, code)
+		return
+	}
+	// The removals cannot be rejected later, because the additions may be the match of a release.
+	for _, removal := range plan.ListRemovals() {
+		if !editor.releaser.admitItemReturn(current, editor.pools.touchPool(removal.Pool), removal.Quantity) {
+			return
+		}
+	}
+	current.amendment = &amendment{Amendment: plan, expiresAt: deadline.Never, apply: editor.applyAmendment}
+	if record.State == protocol.StateHeld {
+		current.amendment.expiresAt = editor.now.Monotonic + editor.getTimeToExpiry(record)
+	}
+	editor.releaser.decider.acquireCart(current, plan.ListAdditions())
+}
+
+func (editor *grantEditor) applyAmendment(current *call) {
+	plan := current.amendment.Amendment
+	for _, addition := range plan.ListAdditions() {
+		editor.pools.touchPool(addition.Pool).rights.RecordDemand(editor.now.Monotonic, addition.Quantity)
+	}
+	if result := editor.ledger.Amend(&current.request, plan); len(plan.ListRemovals()) == 0 {
+		editor.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Grant: result})
+	} else {
+		editor.releaser.startItemReturns(editor.calls.detachCall(current), &plan.Record, 0)
+	}
+}
+
+// refuseAmendment saves code, with the pool that is its reason or "".
+func (decider *decider) refuseAmendment(current *call, record *ledger.Record, code protocol.Code, pool string) {
+	response := protocol.Response{Code: code, Grant: protocol.Grant{Pool: pool}}
+	decider.ledger.PutAmendment(&current.request, record, code, response.Grant)
+	decider.calls.completeCall(current, &response)
+}

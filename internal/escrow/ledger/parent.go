@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+)
+
+// The steps of "Parents" in spec/orders.md.
+
+// GetAncestors returns the pool's parent, and then that of the parent. A nil pool has none.
+func (pool *Pool) GetAncestors() []string { return pool.GetSale().GetAncestors() }
+
+// HasParent accepts a nil pool.
+func (pool *Pool) HasParent() bool { return len(pool.GetAncestors()) > 0 }
+
+// GetAncestors is empty for a pool of which the shard has no part.
+func (ledger *Ledger) GetAncestors(name string) []string { return ledger.GetPool(name).GetAncestors() }
+
+func getChildRowKey(parent, child string) string { return childRowPrefix + parent + "\x00" + child }
+
+// RegisterChild precedes the creation of child, at the origin of parent. It does not undo RejectChild.
+func (ledger *Ledger) RegisterChild(parent, child string) {
+	_, isCommitted := ledger.rows.Get(getChildRowKey(parent, child))
+	if _, isWritten := ledger.childRows[parent][child]; !isCommitted && !isWritten {
+		ledger.putChildRow(parent, child, true)
+	}
+}
+
+// RejectChild records that child exists, and does not have this parent.
+func (ledger *Ledger) RejectChild(parent, child string) { ledger.putChildRow(parent, child, false) }
+
+func (ledger *Ledger) putChildRow(parent, child string, isRegistered bool) {
+	if ledger.childRows[parent] == nil {
+		ledger.childRows[parent] = map[string]bool{}
+	}
+	ledger.childRows[parent][child] = isRegistered
+	ledger.store.PutRow(getChildRowKey(parent, child), msgp.AppendBool(nil, isRegistered))
+}
+
+// FindChild returns a registered child of parent that has no tombstone, or "".
+func (ledger *Ledger) FindChild(parent string) string {
+	written := ledger.childRows[parent]
+	for child, value := range ledger.rangePrefix(getChildRowKey(parent, ""), "") {
+		isRegistered, _, _ := msgp.ReadBoolBytes([]byte(value)) // A leader reports a malformed row when it loads the ledger.
+		if _, isWritten := written[child]; isRegistered && !isWritten && !ledger.isPoolDeleted([]byte(child)) {
+			return child
+		}
+	}
+	for _, child := range slices.Sorted(maps.Keys(written)) {
+		if written[child] && !ledger.isPoolDeleted([]byte(child)) {
+			return child
+		}
+	}
+	return ""
+}
