@@ -52,12 +52,14 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              description: It has either pool and quantity, or items. A cart of items is granted whole or not at all.
+              description: It has either quantity with pool or any_of, or items. A cart of items is granted whole or not at all.
               properties:
                 durability: {$ref: "#/components/schemas/Durability"}
                 id: {$ref: "#/components/schemas/Name"}
                 pool: {$ref: "#/components/schemas/Name"}
                 quantity: {$ref: "#/components/schemas/Quantity"}
+                any_of: {$ref: "#/components/schemas/AnyOf"}
+                min_quantity: {$ref: "#/components/schemas/MinQuantity"}
                 items: {$ref: "#/components/schemas/Items"}
                 reference: {$ref: "#/components/schemas/Reference"}
                 channel: {$ref: "#/components/schemas/Channel"}
@@ -127,6 +129,36 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "422": {$ref: "#/components/responses/Unprocessable"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+  /v1/grants/{id}/amendments:
+    parameters: [{$ref: "#/components/parameters/ID"}, {$ref: "#/components/parameters/IDInQuery"}]
+    post:
+      operationId: amend
+      summary: Add and remove units of a held or confirmed grant, all or nothing (role sell)
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              description: The id is scoped to the grant. add and remove have 1 to 16 distinct pools together.
+              properties:
+                durability: {$ref: "#/components/schemas/Durability"}
+                id: {$ref: "#/components/schemas/Name"}
+                add: {$ref: "#/components/schemas/Changes"}
+                remove: {$ref: "#/components/schemas/Changes"}
+                if_state: {$ref: "#/components/schemas/RequiredState"}
+      responses:
+        "200": {$ref: "#/components/responses/Grant"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Unprocessable"}
+        "423":
+          description: pool_closed, for a pool that would lose free units. It is neither saved nor final.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/grants/{id}/releases:
@@ -267,6 +299,7 @@ paths:
               required: [limit]
               properties:
                 limit: {$ref: "#/components/schemas/Units"}
+                parent: {$ref: "#/components/schemas/Parent"}
                 opens_at: {type: string, format: date-time, nullable: true, description: "The pool is closed until then, by each site's clock."}
                 site_weights:
                   type: object
@@ -274,11 +307,12 @@ paths:
                   additionalProperties: {type: integer, minimum: 0, maximum: 1000000}
       responses:
         "200":
-          description: The pool exists, and was created with this limit, and with this opens_at if one is given.
+          description: The pool exists, and was created with this limit and parent, and with this opens_at if one is given.
           content: {application/json: {schema: {$ref: "#/components/schemas/Creation"}}}
         "201":
           description: Created.
           content: {application/json: {schema: {$ref: "#/components/schemas/Creation"}}}
+        "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
@@ -826,6 +860,21 @@ components:
         With remote, the response waits until another site has synced the result, and is 503 copy_unreachable after 3 s.
         It is no part of the request's identity. The default is local.
     IfState: {type: string, enum: [held], description: A confirmed grant then gets 409 confirmed and keeps its units.}
+    RequiredState: {type: string, enum: [held, confirmed], description: A grant in the other state gets 409 with that state as its code.}
+    Parent:
+      allOf: [{$ref: "#/components/schemas/Name"}]
+      description: An existing pool in which every unit of this one also counts. It never changes. A pool and its ancestors have at most three levels.
+    AnyOf:
+      type: array
+      minItems: 1
+      maxItems: 32
+      uniqueItems: true
+      description: Pools in order of preference. Missing and closed ones are skipped. The response has the chosen pool.
+      items: {$ref: "#/components/schemas/Name"}
+    MinQuantity:
+      allOf: [{$ref: "#/components/schemas/Quantity"}]
+      description: The fewest units to accept, up to quantity. The response has the granted quantity.
+    Changes: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Items/items"}}
     Items:
       type: array
       minItems: 1
@@ -848,12 +897,12 @@ components:
         status: {type: integer}
         code:
           type: string
-          enum: [sold_out, cancelled, expired, released, confirmed, id_conflict, release_exceeds_grant, grant_not_found,
+          enum: [sold_out, cancelled, expired, released, confirmed, held, id_conflict, release_exceeds_grant, grant_not_found,
             pool_not_found, pool_exists, pool_deleted, pool_in_use, pool_closed, upgrade_incomplete, vouch_refused, unavailable, not_ready,
             invalid_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout, too_large, upgrade_required,
             http_version_not_supported]
         reason: {type: string, enum: [rights_unreachable, home_unreachable, copy_unreachable, overloaded, timeout, recovering]}
-        pool: {type: string, description: The item that made a cart fail.}
+        pool: {type: string, description: "The one of several pools that made the call fail, such as an item of a cart or a parent."}
         pending_sites:
           type: array
           items: {type: string}
@@ -874,7 +923,9 @@ components:
     Grant:
       type: object
       additionalProperties: false
-      description: A cart has items instead of pool, quantity and remaining. In a pool's export it also has those, for that pool.
+      description: >-
+        A cart or an amended grant has items instead of pool, quantity and remaining. In a pool's export it also has those, for
+        that pool and its descendants.
       required: [id, outcome, state]
       properties:
         items:
@@ -909,10 +960,14 @@ components:
       required: [op]
       description: A grant has the members of POST /v1/grants. The others have grant_id, and the members of their own calls.
       properties:
-        op: {type: string, enum: [grant, release, confirm, extend, cancel]}
+        op: {type: string, enum: [grant, release, confirm, extend, amend, cancel]}
         durability: {$ref: "#/components/schemas/Durability"}
         items: {$ref: "#/components/schemas/Items"}
-        if_state: {$ref: "#/components/schemas/IfState"}
+        any_of: {$ref: "#/components/schemas/AnyOf"}
+        min_quantity: {$ref: "#/components/schemas/MinQuantity"}
+        add: {$ref: "#/components/schemas/Changes"}
+        remove: {$ref: "#/components/schemas/Changes"}
+        if_state: {$ref: "#/components/schemas/RequiredState"}
         id: {$ref: "#/components/schemas/Name"}
         reference: {$ref: "#/components/schemas/Reference"}
         channel: {$ref: "#/components/schemas/Channel"}
@@ -947,6 +1002,7 @@ components:
       properties:
         name: {$ref: "#/components/schemas/Name"}
         limit: {$ref: "#/components/schemas/Units"}
+        parent: {$ref: "#/components/schemas/Parent"}
         opens_at: {type: string, format: date-time}
     Pool:
       type: object
@@ -957,6 +1013,7 @@ components:
         limit:
           allOf: [{$ref: "#/components/schemas/Units"}]
           description: The last known limit if complete is false.
+        parent: {$ref: "#/components/schemas/Parent"}
         allocated: {$ref: "#/components/schemas/Units"}
         quarantined:
           allOf: [{$ref: "#/components/schemas/Units"}]
@@ -991,18 +1048,19 @@ components:
         change_id: {type: string, description: "Shared by the events of one change, such as those of a cart's items."}
         type:
           type: string
-          enum: [granted, held, confirmed, extended, released, expired, cancelled,
+          enum: [granted, held, confirmed, extended, amended, released, expired, cancelled,
             created, adjusted, scheduled, opened, closed, deleted, purged]
           description: purged says that the consumer may have missed events of a deleted pool, whose retention has ended.
         time: {type: string, format: date-time, description: "By the deciding node's clock. 1970-01-01T00:00:00Z if the change predates stored times."}
         pool: {type: string}
-        quantity: {type: integer, format: int64, description: "The units that the change affects. Signed for an adjustment, and the limit for a creation."}
+        quantity: {type: integer, format: int64, description: "The units that the change affects. Signed for an adjustment or an amendment, and the limit for a creation."}
         grant_id: {type: string, description: Absent for a change to a pool.}
-        id: {type: string, description: "The id of the release, extension, adjustment or call on a pool."}
+        id: {type: string, description: "The id of the release, extension, amendment, adjustment or call on a pool."}
         reference: {$ref: "#/components/schemas/Reference"}
         channel: {$ref: "#/components/schemas/Channel"}
         previous_state: {$ref: "#/components/schemas/State"}
         expires_at: {type: string, format: date-time, description: In the events of a hold before its confirm.}
+        parent: {type: string, description: That of a created pool.}
         opens_at: {type: string, format: date-time, description: That of a created pool.}
         windows: {$ref: "#/components/schemas/Windows"}
     Audit:

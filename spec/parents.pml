@@ -72,7 +72,9 @@ active [2] proctype run_shard() {
        parent_allocated > 0;
        parent_allocated--; free_units[at(_pid, PARENT)]++;
        if
-       :: !is(bug_parent_released_alone) -> child_allocated--; free_units[at(_pid, CHILD)]++
+       :: !is(bug_parent_released_alone) -> /* at any shard: a handoff also carries the Sale */
+          child_allocated--; free_units[at(_pid, CHILD)]++;
+          knows_parent[_pid] = true; plan_has_parent[_pid] = is_waiting[_pid]
        :: else
        fi
      }

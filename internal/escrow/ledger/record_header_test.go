@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"fmt"
 	"reflect"
 	"testing"
 
@@ -13,13 +15,17 @@ func TestRecordsKeepTheirFieldsAndTime(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		ledger, expected := loadLedger(t, newMemoryStore()), rapid.Make[Record]().Draw(t, "record")
 		timeMillis, changeID := rapid.Int64Range(0, 1<<48-1).Draw(t, "time"), rapid.String().Draw(t, "id")
+		if order := expected.Order; order != nil {
+			order.Choices = append([]string(nil), order.Choices[:min(len(order.Choices), protocol.MaxChoices)]...)
+			order.ChoiceCount = len(order.Choices)
+		}
 		ledger.SetTime(timeMillis)
 		ledger.putChange("id", &expected, change{eventType: protocol.EventExtended, id: changeID})
 		actual, found, err := ledger.GetRecord("id")
 		if len(expected.Items) == 0 {
 			expected.Items = actual.Items[:0]
 		}
-		if !found || err != nil || !reflect.DeepEqual(actual, expected) {
+		if !found || err != nil || !reflect.DeepEqual(flattenOrder(actual), flattenOrder(expected)) {
 			t.Fatalf("record=%+v found=%t error=%v, expected %+v", actual, found, err, expected)
 		}
 		if header, _, _, _ := ledger.readRecord("id"); header.timeMillis != timeMillis || string(header.changeID) != changeID {
@@ -55,4 +61,12 @@ func FuzzSplitRecord(f *testing.F) {
 			t.Fatalf("the parts of value=%x have size=%d", value, size)
 		}
 	})
+}
+
+// flattenOrder makes the empty lists of an Order equal to nil ones.
+func flattenOrder(record Record) []any {
+	order := *record.getOrder()
+	partial := cmp.Or(order.Return, &PartialReturn{})
+	partial.Intent.isDirty, order.Return, record.Order = false, nil, nil
+	return []any{record, fmt.Sprintf("%+v %+v", order, *partial)}
 }

@@ -55,24 +55,33 @@ var (
 		"grant": {"id", "pool", "quantity", "ttl_ms"}, "release": {"grant_id", "id", "pool", "quantity"}, "confirm": {"grant_id"}, "get": {"grant_id"},
 		"cancel": {"grant_id", "if_state"}, "extend": {"grant_id", "id", "ttl_ms"},
 		"/v1/grants/{id}/cancel": {"if_state"}, "/v1/grants/{id}/extensions": {"id", "ttl_ms"}, "/v1/pools/{pool}/placement": {"id"},
-		"/v1/pools/{pool}/schedule": {"id", "windows"},
+		"/v1/pools/{pool}/schedule": {"id", "windows"}, "/v1/grants/{id}/amendments": {"id", "add", "remove", "if_state"},
+		"amend": {"grant_id", "id", "add", "remove", "if_state"},
 	}
 	randomIDPattern = regexp.MustCompile(`"@fra/[01]:[A-Z2-7]{26}"`)
 )
 
 func drawRareEvent(t *rapid.T, label string) bool { return rapid.IntRange(0, 15).Draw(t, label) == 7 }
 
+func drawQuotedName(t *rapid.T) string {
+	quoted, _ := jsontext.AppendQuote(nil, parityNames.Draw(t, "name")) // The names are valid UTF-8.
+	return string(quoted)
+}
+
 func drawObject(t *rapid.T, fieldNames []string, members ...string) string {
-	if slices.Equal(fieldNames, parityFields["grant"]) && rapid.Bool().Draw(t, "isCart") {
-		items := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) string { return drawObject(t, []string{"pool", "quantity"}) }), 0, 3).Draw(t, "items")
-		fieldNames, members = []string{"id", "ttl_ms"}, append(members, `"items":[`+strings.Join(items, ",")+"]")
+	if slices.Equal(fieldNames, parityFields["grant"]) {
+		fieldNames = rapid.SampledFrom([][]string{fieldNames, {"id", "items", "ttl_ms"}, {"id", "any_of", "quantity"}, {"id", "pool", "quantity", "min_quantity"}}).Draw(t, "fields")
 	}
 	for _, name := range fieldNames {
 		value := parityIntegers.Draw(t, name)
 		switch {
 		case name == "id" || name == "pool" || name == "grant_id":
-			quoted, _ := jsontext.AppendQuote(nil, parityNames.Draw(t, name)) // The names are valid UTF-8.
-			value = string(quoted)
+			value = drawQuotedName(t)
+		case name == "any_of":
+			value = "[" + strings.Join(rapid.SliceOfN(rapid.Custom(drawQuotedName), 0, 3).Draw(t, name), ",") + "]"
+		case name == "items" || name == "add" || name == "remove":
+			items := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) string { return drawObject(t, []string{"pool", "quantity"}) }), 0, 3).Draw(t, name)
+			value = "[" + strings.Join(items, ",") + "]"
 		case name == "windows" && !drawRareEvent(t, "isNumber"):
 			value = `[{"channel":"fans"},{"opens_at":"2027-03-01T10:00:00Z"}]`
 		case name == "if_state" && !drawRareEvent(t, "isNumber"):
@@ -96,7 +105,7 @@ func drawBody(t *rapid.T, route httpapi.Route) string {
 		return drawObject(t, parityFields[route.Pattern])
 	}
 	items := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) string {
-		operation := rapid.SampledFrom([]string{"grant", "release", "confirm", "cancel", "get"}).Draw(t, "op")
+		operation := rapid.SampledFrom([]string{"grant", "release", "confirm", "cancel", "amend", "get"}).Draw(t, "op")
 		return drawObject(t, parityFields[operation], `"op":"`+operation+`"`)
 	}), 0, 8).Draw(t, "items")
 	return `{"requests":[` + strings.Join(items, ",") + "]}"

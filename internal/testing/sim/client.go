@@ -182,6 +182,7 @@ func (simulator *Simulator) finishCall(call *Call) {
 	encoded, _ := call.Response.MarshalMsg(nil) // Fails only for types that a response does not contain.
 	simulator.hashOutput(call.token, encoded)
 	simulator.traceEvent("response %v", call)
+	simulator.recorder.recordOrderResponse(call)
 	if err := simulator.oversell.checkResponse(call); err != nil {
 		simulator.reportViolation("%w", err)
 	}
@@ -210,6 +211,8 @@ func (simulator *Simulator) checkCallResult(call *Call) {
 		if pool := simulator.committed.getPool(request.Pool); pool.totals.Allocated == 0 && pool.lastAllocatedAt < first.Start {
 			simulator.reportViolation("false refusal: %v, but allocated=0 since %v", call, pool.lastAllocatedAt)
 		}
+	case simulator.recorder.hasOrders && request.Operation.IsSale() && call.IsFinal():
+		simulator.checkOrderResult(call)
 	case code == protocol.CodeSoldOut && isClaim(request):
 		// A replay repeats a decision that an earlier call with this id has made.
 		start := call.Start

@@ -123,7 +123,8 @@ func (simulator *Simulator) sumHandoffUnits(pool string) (units int64) {
 	for _, committed := range simulator.committed.shards {
 		for id, release := range committed.ledger.GetCartReleases() {
 			for _, handoff := range release.Handoffs {
-				if simulator.recorder.carts[id].Items[handoff.ItemIndex].Pool == pool {
+				// No request shows the indexes of ancestors and added items.
+				if simulator.recorder.hasOrders || simulator.recorder.carts[id].Items[handoff.ItemIndex].Pool == pool {
 					units += handoff.Units
 				}
 			}

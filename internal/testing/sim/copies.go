@@ -17,7 +17,7 @@ const remoteProbability = 0.04
 
 // drawDurability is called for each attempt, since the member is no part of a request's identity.
 func (workload *workload) drawDurability(operation protocol.Operation) (isRemote bool) {
-	hasMember := operation == protocol.OperationGrant || operation == protocol.OperationConfirm || operation == protocol.OperationRelease
+	hasMember := operation.IsSale() || operation == protocol.OperationConfirm || operation == protocol.OperationRelease
 	return hasMember && workload.simulator.cluster.GetInitialSiteCount() > 1 && drawBool(workload.random, remoteProbability)
 }
 
@@ -48,7 +48,11 @@ func (node *node) hasDurableWrite(home topology.ShardID, call *Call) bool {
 		case protocol.OperationConfirm:
 			return found && record.State != protocol.StateHeld
 		case protocol.OperationRelease:
-			return found && record.Remaining <= record.Quantity-call.Response.Released
+			grant := record.Describe(call.Request.ID)
+			return found && grant.Remaining <= grant.Quantity-call.Response.Released
+		case protocol.OperationAmend:
+			grant, reported := record.Describe(call.Request.ID), &call.Response.Grant
+			return found && grant.Quantity >= reported.Quantity && grant.Quantity-grant.Remaining >= reported.Quantity-reported.Remaining
 		default:
 			return found
 		}

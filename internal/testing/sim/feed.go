@@ -53,13 +53,20 @@ func (consumer *feedConsumer) applyEvent(event *protocol.Event) error {
 		isValid, *item = !item.isGranted, feedItem{true, event.Type == protocol.EventHeld, event.Quantity}
 	case protocol.EventConfirmed, protocol.EventExtended:
 		isValid, item.isHeld = item.isHeld && isWhole, event.Type == protocol.EventExtended
+	case protocol.EventAmended:
+		if item.remaining == 0 { // The item has had no event of a confirm.
+			item.isGranted, item.isHeld = true, event.PreviousState == protocol.StateHeld
+			previous = *item
+		}
+		item.remaining += event.Quantity
+		isValid = item.remaining >= 0
 	case protocol.EventReleased:
 		isValid, item.remaining = event.Quantity <= item.remaining, item.remaining-event.Quantity
 	case protocol.EventCancelled, protocol.EventExpired:
 		isValid, item.remaining = isWhole && (item.isHeld || event.Type == protocol.EventCancelled), 0
 	default:
 	}
-	if !isValid || event.Quantity <= 0 || !previous.hasPreviousState(event) {
+	if !isValid || event.Quantity == 0 || event.Quantity < 0 && event.Type != protocol.EventAmended || !previous.hasPreviousState(event) {
 		return fmt.Errorf("event=%+v cannot follow state=%+v", *event, previous)
 	}
 	totals.Allocated += item.remaining - previous.remaining

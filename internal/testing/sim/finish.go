@@ -82,6 +82,9 @@ func (simulator *Simulator) listLivePools() []string {
 func (simulator *Simulator) gatherPools() {
 	for _, pool := range simulator.listLivePools() {
 		unallocated := simulator.GetTotals(pool).GetUnallocated()
+		for _, ancestor := range simulator.listLineage(pool)[1:] {
+			unallocated = min(unallocated, simulator.GetTotals(ancestor).GetUnallocated())
+		}
 		for _, quantity := range []int64{unallocated + 1, unallocated, 1} {
 			if quantity == 0 || quantity > protocol.MaxUnits {
 				continue

@@ -13,7 +13,7 @@ import (
 func (simulator *Simulator) ListRecordedCalls() (recorded []disaster.RecordedCall) {
 	for _, call := range simulator.listDistinctWrites() {
 		response := &call.Response
-		if response.Code != protocol.CodeOK && response.Code != protocol.CodeSoldOut && call.IsFinal() || response.Code == protocol.CodeSoldOut && !isClaim(&call.Request) {
+		if response.Code != protocol.CodeOK && response.Code != protocol.CodeSoldOut && call.IsFinal() || response.Code == protocol.CodeSoldOut && !isClaim(&call.Request) && call.Request.Operation != protocol.OperationAmend {
 			continue
 		}
 		recorded = append(recorded, disaster.RecordedCall{LineNumber: len(recorded) + 1, ImportedCall: protocol.ImportedCall{Request: call.Request, Response: new(*response)}})
@@ -28,7 +28,7 @@ func (simulator *Simulator) ListRecordedCalls() (recorded []disaster.RecordedCal
 func (simulator *Simulator) listDistinctWrites() []*Call {
 	writes := slices.DeleteFunc(slices.Clone(simulator.recorder.calls), func(call *Call) bool {
 		operation := call.Request.Operation
-		return historyOperations[operation] == 0 || operation == protocol.OperationGetGrant || operation.IsSaleCall()
+		return historyOperations[operation] == 0 && operation != protocol.OperationAmend || operation == protocol.OperationGetGrant || operation.IsSaleCall()
 	})
 	slices.SortStableFunc(writes, func(left, right *Call) int { return cmp.Compare(left.End, right.End) })
 	selected := map[protocol.Request]*Call{}

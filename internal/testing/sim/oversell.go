@@ -18,11 +18,15 @@ type oversellChecker struct {
 	isSent map[protocol.Request]bool
 }
 
-type poolBounds struct{ maxCreatedLimit, maxRaisedUnits, minSoldUnits int64 }
+type poolBounds struct {
+	maxCreatedLimit, maxRaisedUnits, minSoldUnits int64
+	// parent is set by the response to the creation.
+	parent string
+}
 
 type grantBounds struct {
-	// pool is nil until a response says that the id has quantity units that cannot expire.
-	pool                       *poolBounds
+	// pools is empty until a response says that the id has quantity units that cannot expire. It includes ancestors.
+	pools                      []string
 	quantity, maxReleasedUnits int64
 }
 
@@ -54,13 +58,13 @@ func (checker *oversellChecker) recordRequest(request protocol.Request) {
 	case protocol.OperationAdjust:
 		pool := getOrAddEntry(checker.pools, request.Pool)
 		pool.maxRaisedUnits = min(maxTrackedLimit, pool.maxRaisedUnits+max(0, request.Quantity))
-	case protocol.OperationRelease, protocol.OperationCancel:
+	case protocol.OperationRelease, protocol.OperationCancel, protocol.OperationAmend:
 		grant, units := getOrAddEntry(checker.grants, request.ID), request.Quantity
 		if units == 0 {
 			units = protocol.MaxUnits
 		}
-		if grant.pool != nil {
-			grant.pool.minSoldUnits -= min(units, grant.getMinRemaining())
+		for _, pool := range grant.pools {
+			checker.pools[pool].minSoldUnits -= min(units, grant.getMinRemaining())
 		}
 		grant.maxReleasedUnits = min(protocol.MaxUnits, grant.maxReleasedUnits+units)
 	}
@@ -70,20 +74,27 @@ func (checker *oversellChecker) checkResponse(call *Call) error {
 	request := &call.Request
 	poolName, quantity := request.Pool, request.Quantity
 	switch {
-	case call.Response.Code != protocol.CodeOK || request.Cart != nil || call.Response.Grant.Cart != nil:
+	case call.Response.Code != protocol.CodeOK || request.Cart != nil && !request.IsChoice() || call.Response.Grant.Cart != nil:
 		return nil
-	case request.Operation == protocol.OperationConfirm:
+	case request.Operation == protocol.OperationCreatePool:
+		getOrAddEntry(checker.pools, poolName).parent = protocol.GetParent(request.GetAncestors())
+		return nil
+	case request.Operation == protocol.OperationConfirm || request.IsChoice() && request.TTLMillis == 0:
 		poolName, quantity = call.Response.Grant.Pool, call.Response.Grant.Quantity
 	case request.Operation != protocol.OperationGrant || request.TTLMillis != 0:
 		return nil
 	}
-	grant, pool := getOrAddEntry(checker.grants, request.ID), getOrAddEntry(checker.pools, poolName)
-	if grant.pool == nil {
-		grant.pool, grant.quantity = pool, quantity
-		pool.minSoldUnits += grant.getMinRemaining()
+	grant := getOrAddEntry(checker.grants, request.ID)
+	if grant.pools == nil {
+		for grant.quantity = quantity; poolName != ""; poolName = checker.pools[poolName].parent {
+			grant.pools = append(grant.pools, poolName)
+			getOrAddEntry(checker.pools, poolName).minSoldUnits += grant.getMinRemaining()
+		}
 	}
-	if maxLimit := pool.maxCreatedLimit + pool.maxRaisedUnits; pool.minSoldUnits > maxLimit {
-		return fmt.Errorf("oversell: clients hold units>=%d of pool=%q with limit<=%d after %v", pool.minSoldUnits, poolName, maxLimit, call)
+	for _, name := range grant.pools {
+		if pool := checker.pools[name]; pool.minSoldUnits > pool.maxCreatedLimit+pool.maxRaisedUnits {
+			return fmt.Errorf("oversell: clients hold units>=%d of pool=%q with limit<=%d after %v", pool.minSoldUnits, name, pool.maxCreatedLimit+pool.maxRaisedUnits, call)
+		}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -221,9 +222,13 @@ func (simulator *Simulator) describeReplicas(id topology.ShardID) string {
 func (simulator *Simulator) requestReachableUnits() {
 	for _, pool := range simulator.listLivePools() {
 		serving, failureCount := simulator.listServingShards(), simulator.countFatalErrors()
-		var reachableUnits int64
-		for _, id := range serving {
-			reachableUnits += simulator.GetFreeUnits(id, pool)
+		reachableUnits := int64(math.MaxInt64)
+		for _, name := range simulator.listLineage(pool) {
+			var units int64
+			for _, id := range serving {
+				units += simulator.GetFreeUnits(id, name)
+			}
+			reachableUnits = min(reachableUnits, units)
 		}
 		if reachableUnits == 0 || simulator.err != nil {
 			continue

@@ -26,7 +26,7 @@ var operationNames = map[protocol.Operation]string{
 	protocol.OperationPlacePool: "place", protocol.OperationSchedulePool: "schedule",
 	protocol.OperationExtend: "extend", protocol.OperationReadPools: "read_pools", protocol.OperationListGrants: "list_grants",
 	protocol.OperationReadEvents: "read_events", protocol.OperationVerifyRaise: "verify_raise", protocol.OperationReadChanges: "read_changes",
-	protocol.OperationRecoverShard: "recover_shard", protocol.OperationRecoverNode: "recover_node",
+	protocol.OperationAmend: "amend", protocol.OperationRecoverShard: "recover_shard", protocol.OperationRecoverNode: "recover_node",
 }
 
 // codeNames uses the problem codes of the HTTP API, which history.ParseProblemCode reads.
@@ -38,6 +38,8 @@ var codeNames = map[protocol.Code]string{
 	protocol.CodePoolExists: "pool_exists", protocol.CodePoolDeleted: "pool_deleted", protocol.CodePoolInUse: "pool_in_use",
 	protocol.CodeCopyUnreachable: "copy_unreachable", protocol.CodeSingleSite: "invalid_request",
 	protocol.CodePoolClosed: "pool_closed", protocol.CodeTooManySaleCalls: "invalid_request",
+	protocol.CodeOtherParent: "pool_exists", protocol.CodePoolHasChildren: "pool_in_use", protocol.CodeTooManyLevels: "invalid_request", protocol.CodeHeld: "held",
+	protocol.CodePoolRequired: "invalid_request", protocol.CodePoolNotInGrant: "invalid_request", protocol.CodeOrderTooLarge: "invalid_request",
 	protocol.CodeInvalidRequest: "invalid_request", protocol.CodeRightsUnreachable: "rights_unreachable",
 	protocol.CodeHomeUnreachable: "home_unreachable", protocol.CodeOverloaded: "overloaded", protocol.CodeTimeout: "timeout", protocol.CodeRecovering: "recovering",
 }
@@ -66,8 +68,11 @@ type recorder struct {
 	// firstCalls holds the first call of each request id.
 	firstCalls map[string]*Call
 	// poolsByID holds the pools that grants and adjustments with each id have named.
-	poolsByID        map[string][]string
-	carts            map[string]*protocol.Cart
+	poolsByID map[string][]string
+	carts     map[string]*protocol.Cart
+	// hasOrders is set by the first request with a parent, an amendment or a choice. knownGrants has the latest responses to those.
+	hasOrders        bool
+	knownGrants      map[string]protocol.Grant
 	pendingCount     int
 	generatedIDCount int
 	audits           []history.Audit
@@ -76,7 +81,9 @@ type recorder struct {
 }
 
 func newRecorder() recorder {
-	return recorder{firstCalls: map[string]*Call{}, poolsByID: map[string][]string{}, carts: map[string]*protocol.Cart{}, numbers: map[string]uint32{"": 0}}
+	return recorder{
+		knownGrants: map[string]protocol.Grant{}, firstCalls: map[string]*Call{}, poolsByID: map[string][]string{}, carts: map[string]*protocol.Cart{}, numbers: map[string]uint32{"": 0},
+	}
 }
 
 func (recorder *recorder) addCall(call *Call) {
@@ -92,7 +99,8 @@ func (recorder *recorder) addCall(call *Call) {
 			recorder.poolsByID[request.ID] = append(recorder.poolsByID[request.ID], item.Pool)
 		}
 	}
-	if request.Cart != nil {
+	recorder.hasOrders = recorder.hasOrders || request.IsChoice() || request.Operation == protocol.OperationAmend || len(request.GetAncestors()) > 0
+	if request.Cart != nil && isClaim(request) {
 		recorder.carts[request.ID] = request.Cart
 	}
 }
@@ -145,6 +153,10 @@ func (simulator *Simulator) convertCall(call *Call) history.Call {
 // CheckHistory gives every call so far to the history checker, and to Porcupine if there are few.
 func (simulator *Simulator) CheckHistory() {
 	if simulator.err != nil {
+		return
+	}
+	if simulator.recorder.hasOrders {
+		simulator.checkOrders()
 		return
 	}
 	calls := simulator.appendCartHistory(nil)

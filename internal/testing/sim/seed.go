@@ -26,6 +26,8 @@ type runPlan struct {
 	permitsHalts bool
 	// hasSales opens and closes pools. Other runs keep every pool at its limit throughout.
 	hasSales bool
+	// hasOrders adds parents, amendments and choices.
+	hasOrders bool
 	// omitsConflicts gives each id one grant request, so that the clients know which one a confirm refers to.
 	omitsConflicts bool
 	// maxLimits holds the magnitudes from which each pool's limit is drawn.

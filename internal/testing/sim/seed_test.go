@@ -48,7 +48,7 @@ func openTrace(t *testing.T) io.Writer {
 
 // getVariant returns the variant that -variant names, or else the one that seed selects.
 func getVariant(seed uint64) Variant {
-	for _, variant := range append(slices.Clip(Variants), lossVariant) {
+	for _, variant := range append(slices.Clip(Variants), lossVariant, orderVariant, orderLossVariant) {
 		if variant.Name == *variantName {
 			return variant
 		}

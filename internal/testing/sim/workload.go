@@ -60,6 +60,9 @@ func startWorkload(simulator *Simulator, plan *runPlan, endAt time.Duration) {
 		{2, workload.sendBoundaryGrant}, {1, workload.sendRaise}, {1, workload.sendLimitDecrease}, {1, workload.runRareOperation},
 		{5, workload.sendExtension}, {3, workload.sendConditionalCancel},
 	}), choice{40, workload.sendOrdinaryGrant}, choice{4, workload.sendWholeRelease})
+	if plan.hasOrders {
+		workload.operations = append(workload.operations, choice{20, workload.sendAmendment})
+	}
 	for range drawLogUniform(random, 1, 4) + plan.extraPoolCount {
 		workload.createPool()
 	}
@@ -136,6 +139,7 @@ func (workload *workload) sendClaim(operation protocol.Operation, pool string, q
 		request.TTLMillis = drawLogUniform[int64](random, 10, maxTTLMillis)
 	}
 	workload.addItems(&request)
+	workload.addChoices(&request)
 	workload.addLabels(&request)
 	workload.claims = append(workload.claims, request)
 	workload.sendRequest(siteIndex, request, workload.recordOutcome)
@@ -227,8 +231,8 @@ func (workload *workload) sendRead()         { workload.sendOnGrant(protocol.Ope
 // sendPartialRelease draws from few release ids, so that replays and conflicts occur.
 func (workload *workload) sendPartialRelease() {
 	claim := workload.drawClaim(false)
-	item := drawElement(workload.random, claim.ListItems())
-	if claim.Cart == nil {
+	item := drawElement(workload.random, workload.simulator.listKnownItems(claim))
+	if claim.Cart == nil && item.Pool == claim.Pool {
 		item.Pool = ""
 	}
 	workload.sendRequest(workload.simulator.drawSite(), protocol.Request{
@@ -291,7 +295,8 @@ func (workload *workload) sendCreate(pool string) {
 		request.Query.SiteWeights[workload.simulator.drawSite()] += 3
 	}
 	workload.drawOpening(&request)
-	workload.simulator.SubmitUntilFinal(workload.drawSite(), request, nil)
+	workload.drawParent(&request)
+	workload.submitCreation(request)
 }
 
 func (workload *workload) deletePool(pool string) {
