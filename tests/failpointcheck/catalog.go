@@ -53,6 +53,9 @@ var failpoints = []entry{
 	{"compaction_drops_existing_pool", "testing/sim", "TestDeletionFreesOnlyItsOwnRecords"},
 	{"cart_dropped_with_its_first_pool", "testing/sim", "TestCartOutlivesOneOfItsPools"},
 
+	// Parents (spec/orders.md)
+	{"waiter_ignores_new_parent", "testing/sim", "TestShardWithoutRightsLearnsTheParentBeforeItSells"},
+
 	// Opening and closing (spec/opening.md)
 	{"rights_arrive_without_sale", "testing/sim", "TestScheduledPoolOpensOnBothSidesOfASplit"},
 	{"rights_arrive_without_sale", "testing/sim", seedsTest},

@@ -255,8 +255,8 @@ type Record struct {
 	PredatesHeaders bool
 	// ExtendedUntilMillis replaces ExpiresAtMillis as the expiry, unless it is 0.
 	ExtendedUntilMillis int64
-	// Items starts with the requested ones, sorted by pool. It is set for a cart, and for a grant with a parent or an
-	// amendment. Such a record has no Pool, and the sums of the items' units.
+	// Items starts with the requested ones, sorted by pool. It is set for a cart, and for a grant with a parent, an
+	// amendment or a choice. Such a record has no Pool, and the sums of the items' units.
 	Items []Item
 	// ShortPool is the pool that made a cart, or a grant with a parent, sold out.
 	ShortPool string

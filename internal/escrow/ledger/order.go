@@ -116,7 +116,7 @@ func (record *Record) addAncestors(getAncestors func(pool string) []string) {
 		hasParent = hasParent || len(getAncestors(item.Pool)) > 0
 	}
 	record.Remaining = record.Quantity
-	if !hasParent {
+	if !hasParent && !record.IsChoice() { // Only a cart can outlive the pool of its units.
 		for index := range record.Items {
 			record.Items[index].Remaining = record.Items[index].Quantity
 		}

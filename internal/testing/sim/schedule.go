@@ -36,7 +36,8 @@ func (simulator *Simulator) checkSchedules() {
 		start := simulator.recorder.firstCalls[request.ID].Start
 		for _, item := range request.ListItems() {
 			schedule := findOnlySchedule(saleCalls[item.Pool], start, call.End)
-			if schedule == nil || code != protocol.CodeOK && item.Pool != cmp.Or(call.Response.Grant.Pool, request.Pool) {
+			isDecisive := code == protocol.CodeOK && !request.IsChoice() || item.Pool == call.Response.Grant.Pool || call.Response.Grant.Pool == "" && request.Cart == nil
+			if schedule == nil || !isDecisive {
 				continue
 			}
 			simulator.statistics["check: grant under a schedule"]++
