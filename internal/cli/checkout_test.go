@@ -42,13 +42,7 @@ func TestCheckout(t *testing.T) {
 
 func checkCartOverHTTP(t *testing.T, url string) {
 	const items, reordered = `[{"pool":"a","quantity":3},{"pool":"b","quantity":2}]`, `[{"pool":"b","quantity":2},{"pool":"a","quantity":3}]`
-	firstBodies := map[string]string{}
-	for _, step := range []struct {
-		call, body string
-		status     int
-		// expected is a part of the response. grantState is set if that must replay the first response to the same request.
-		expected, grantState string
-	}{
+	runHTTPSteps(t, url, []httpStep{
 		{"PUT /v1/pools/a", `{"limit":9}`, 201, "", ""},
 		{"PUT /v1/pools/b", `{"limit":2}`, 201, "", ""},
 		{"POST /v1/grants", `{"id":"g","items":[]}`, 400, "1 to 16", ""},
@@ -86,7 +80,19 @@ func checkCartOverHTTP(t *testing.T, url string) {
 		{"POST /v1/grants/g/confirm", "", 200, "", "released"},
 		{"POST /v1/grants", `{"id":"g","ttl_ms":60000,"items":` + reordered + `}`, 201, "expires_at", "released"},
 		{"POST /v1/batch", `{"requests":[{"op":"extend","grant_id":"g","id":"e","ttl_ms":90000}]}`, 200, `"status":200,"replayed":true,"grant_state":"released"`, ""},
-	} {
+	})
+}
+
+type httpStep struct {
+	call, body string
+	status     int
+	// expected is a part of the response. grantState is set if that must replay the first response to the same request.
+	expected, grantState string
+}
+
+func runHTTPSteps(t *testing.T, url string, steps []httpStep) {
+	firstBodies := map[string]string{}
+	for _, step := range steps {
 		response := apitest.SendRequest(t, http.DefaultClient, apitest.MakeRequest(t, url, step.call, strings.NewReader(step.body)))
 		response.AssertContains(t, step.status, step.expected)
 		if step.grantState == "" {

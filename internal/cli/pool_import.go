@@ -183,6 +183,8 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolDeleted, "cannot be reused: change the name, or remove the row"))
 		} else if pool, found := findPool(pools, row.Name); !found {
 			newRows = append(newRows, row)
+		} else if pool.Parent != row.Parent {
+			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolExists, fmt.Sprintf("has parent=%q, which cannot change to %q", pool.Parent, row.Parent)))
 		} else if row.OpensAt.IsZero() && !pool.OpensAt.IsZero() && !pool.Open {
 			// A repeated creation compares opens_at only if it has one.
 			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolExists,

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -185,13 +186,22 @@ func TestStreamOfAClientThatDoesNotReadIsNotRead(t *testing.T) {
 }
 
 func FuzzParseStreamCall(f *testing.F) {
-	for _, line := range []string{grantLine, getLine, `{"op":"release","grant_id":"a","id":"r","quantity":1,"timeout_ms":1}`} {
+	for _, line := range []string{grantLine, getLine, `{"op":"release","grant_id":"a","id":"r","quantity":1,"timeout_ms":1}`,
+		`{"op":"grant","id":"a","any_of":["p","q"],"quantity":3,"min_quantity":2}`,
+		`{"op":"amend","grant_id":"a","id":"b","add":[{"pool":"q","quantity":1}],"remove":[{"pool":"p","quantity":2}],"if_state":"held"}`,
+	} {
 		f.Add([]byte(line))
 	}
 	f.Fuzz(func(t *testing.T, line []byte) {
 		request, timeout, err := new(bodyDecoder).parseStreamCall(line)
-		if err == nil && (timeout < 0 || validateName("id", request.ID) != nil || request.Operation == 0 || request.Operation > protocol.OperationCancel) {
+		if err == nil && (timeout < 0 || validateName("id", request.ID) != nil || request.Operation.GetProperties().Executor != protocol.ExecutorHome || request.Operation == protocol.OperationAdjust) {
 			t.Errorf("line=%q gave request=%+v and timeout=%v", line, request, timeout)
+		}
+		if err != nil {
+			return
+		}
+		if relayed, _, err := new(bodyDecoder).parseStreamCall(AppendStreamCall(nil, &request)); err != nil || !reflect.DeepEqual(relayed, request) {
+			t.Errorf("line=%q gave request=%+v, which is relayed as %+v with error=%v", line, request, relayed, err)
 		}
 	})
 }
