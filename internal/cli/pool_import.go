@@ -179,17 +179,19 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 	var newRows, differingRows []poolcsv.Row
 	var conflicts []error
 	for _, row := range rows {
-		if _, isDeleted := findPool(deletedPools, row.Name); isDeleted {
+		_, isDeleted := findPool(deletedPools, row.Name)
+		switch pool, found := findPool(pools, row.Name); {
+		case isDeleted:
 			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolDeleted, "cannot be reused: change the name, or remove the row"))
-		} else if pool, found := findPool(pools, row.Name); !found {
+		case !found:
 			newRows = append(newRows, row)
-		} else if pool.Parent != row.Parent {
+		case pool.Parent != row.Parent:
 			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolExists, fmt.Sprintf("has parent=%q, which cannot change to %q", pool.Parent, row.Parent)))
-		} else if row.OpensAt.IsZero() && !pool.OpensAt.IsZero() && !pool.Open {
+		case row.OpensAt.IsZero() && !pool.OpensAt.IsZero() && !pool.Open:
 			// A repeated creation compares opens_at only if it has one.
 			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolExists,
 				"opens at "+formatOpeningTime(pool.OpensAt)+", but its opens_at is empty: restore the time, or run `escrowd pool open` first"))
-		} else if pool.Limit != row.Limit || row.Windows == nil && !pool.OpensAt.Equal(row.OpensAt) {
+		case pool.Limit != row.Limit || row.Windows == nil && !pool.OpensAt.Equal(row.OpensAt):
 			if row.Windows != nil {
 				row.OpensAt = time.Time{} // The windows override any that the pool was created with.
 			}

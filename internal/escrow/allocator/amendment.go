@@ -16,8 +16,8 @@ type amendment struct {
 	*ledger.Amendment
 	// expiresAt is when the hold is due, or deadline.Never.
 	expiresAt time.Duration
-	// apply completes the call, or starts its removals.
-	apply func(*call)
+	// apply completes a detached call, or starts its removals.
+	apply func(*call, *ledger.Amendment)
 }
 
 func (editor *grantEditor) executeAmendment(current *call, record *ledger.Record) {
@@ -63,15 +63,14 @@ func (editor *grantEditor) startAmendment(current *call, record *ledger.Record) 
 	editor.releaser.decider.acquireCart(current, plan.ListAdditions())
 }
 
-func (editor *grantEditor) applyAmendment(current *call) {
-	plan := current.amendment.Amendment
+func (editor *grantEditor) applyAmendment(current *call, plan *ledger.Amendment) {
 	for _, addition := range plan.ListAdditions() {
 		editor.pools.touchPool(addition.Pool).rights.RecordDemand(editor.now.Monotonic, addition.Quantity)
 	}
 	if result := editor.ledger.Amend(&current.request, plan); len(plan.ListRemovals()) == 0 {
 		editor.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Grant: result})
 	} else {
-		editor.releaser.startItemReturns(editor.calls.detachCall(current), &plan.Record, 0)
+		editor.releaser.startItemReturns(current, &plan.Record, 0)
 	}
 }
 

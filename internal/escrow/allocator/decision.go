@@ -129,7 +129,7 @@ func (decider *decider) refuseIfSoldOut(pool *pool, current *call, units int64) 
 // grantUnits takes the units of a grant from account, or those of a cart from all its pools.
 func (decider *decider) grantUnits(account *ledger.Pool, current *call) {
 	if current.amendment != nil {
-		current.amendment.apply(current)
+		current.amendment.apply(decider.calls.detachCall(current), current.amendment.Amendment)
 		return
 	}
 	request, record := &current.request, current.makeRecord()

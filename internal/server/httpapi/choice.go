@@ -15,11 +15,12 @@ const maxChoiceSize = 10 << 10
 // takeChoice reads the members of a grant with any_of or min_quantity. One that leaves nothing to choose is a plain grant.
 func (object *object) takeChoice(request *protocol.Request) {
 	var pools []string
-	if !object.hasField(fieldAnyOf) {
+	switch {
+	case !object.hasField(fieldAnyOf):
 		pools = []string{object.takeName(fieldPool)}
-	} else if object.hasField(fieldPool) {
+	case object.hasField(fieldPool):
 		object.fail("field any_of excludes the field pool")
-	} else {
+	default:
 		var err error
 		if pools, err = parseChoices(object.takeValue(fieldAnyOf)); err != nil {
 			object.fail("%w", err)
