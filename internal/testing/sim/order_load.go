@@ -42,6 +42,7 @@ func (workload *workload) drawParent(creation *protocol.Request) {
 func (workload *workload) submitCreation(creation protocol.Request) {
 	workload.simulator.SubmitUntilFinal(workload.drawSite(), creation, func(call *Call) {
 		if call.Response.Code == protocol.CodePoolNotFound && workload.simulator.now < workload.endAt && drawBool(workload.random, 0.95) {
+			creation.Query = new(*creation.Query) // It is another write in the shop's records.
 			workload.simulator.Schedule(maxRetryDelay, func() { workload.submitCreation(creation) })
 		}
 	})
