@@ -196,6 +196,11 @@ func (call *ImportedCall) IsUncertain() bool {
 	return call.Response != nil && call.Response.Code.IsRetryable()
 }
 
+// IsSuccess reports whether the write is known to have taken effect.
+func (call *ImportedCall) IsSuccess() bool {
+	return call.Response == nil || call.Response.Code == CodeOK
+}
+
 // IsSoldOut reports whether a grant or a decrease was refused.
 func (call *ImportedCall) IsSoldOut() bool {
 	return call.Response != nil && call.Response.Code == CodeSoldOut

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
@@ -15,14 +16,56 @@ func (current *importer) importAdditions() (callIndex int, err error) {
 		return 0, nil
 	}
 	current.pendingRemovals = map[string][]int64{}
-	for index := range current.imported.Calls {
-		if call := &current.imported.Calls[index]; call.Request.Operation == protocol.OperationAmend && !call.IsUncertain() && !call.IsSoldOut() {
-			if err := current.importAdditionsOf(&call.Request); err != nil {
+	calls := current.imported.Calls
+	for _, isSelected := range []func(*protocol.ImportedCall) bool{(*protocol.ImportedCall).IsSuccess, current.isProvenAddition} {
+		for index := range calls {
+			if calls[index].Request.Operation != protocol.OperationAmend || !isSelected(&calls[index]) {
+				continue
+			}
+			if err := current.importAdditionsOf(&calls[index].Request); err != nil {
 				return index, err
 			}
 		}
 	}
+	for index := range calls {
+		if slices.ContainsFunc(listReportedItems(&calls[index]), func(item protocol.Item) bool { return current.getMissingUnits(item.Pool) > 0 }) {
+			return index, conflictError("the response has units that no line adds; add the line of each amendment")
+		}
+	}
 	return 0, nil
+}
+
+func listReportedItems(call *protocol.ImportedCall) []protocol.Item {
+	if !call.IsSuccess() || call.Response == nil || call.Response.Grant.Cart == nil {
+		return nil
+	}
+	return call.Response.Grant.Cart.Items
+}
+
+// getMissingUnits returns by how much the largest quantity that a response reports for pool exceeds the record's.
+func (current *importer) getMissingUnits(pool string) (units int64) {
+	for index := range current.imported.Calls {
+		for _, item := range listReportedItems(&current.imported.Calls[index]) {
+			if item.Pool == pool {
+				units = max(units, item.Quantity)
+			}
+		}
+	}
+	if index := current.record.findItemIndex(pool); index >= 0 {
+		return units - current.record.getOwnQuantity(index)
+	}
+	item, _ := current.record.FindItem(pool)
+	return units - item.Quantity
+}
+
+func hasAddition(request *protocol.Request) bool {
+	return slices.ContainsFunc(request.Cart.Items, func(item protocol.Item) bool { return item.Quantity > 0 })
+}
+
+// isProvenAddition reports whether other responses show the additions of an amendment that has none of its own.
+func (current *importer) isProvenAddition(call *protocol.ImportedCall) bool {
+	return call.IsUncertain() && hasAddition(&call.Request) &&
+		!slices.ContainsFunc(call.Request.Cart.Items, func(item protocol.Item) bool { return item.Quantity > max(current.getMissingUnits(item.Pool), 0) })
 }
 
 func (current *importer) importAdditionsOf(request *protocol.Request) error {
@@ -44,7 +87,7 @@ func (current *importer) importAdditionsOf(request *protocol.Request) error {
 	return nil
 }
 
-// importAmendment applies the removals. A call without a response has no additions.
+// importAmendment applies the removals. Those of a call without a response may have been resold, unless it needed additions.
 func (current *importer) importAmendment(call *protocol.ImportedCall) (isAdded bool, err error) {
 	request, record, code := &call.Request, &current.record, protocol.CodeOK
 	if call.IsSoldOut() {
@@ -58,7 +101,8 @@ func (current *importer) importAmendment(call *protocol.ImportedCall) (isAdded b
 	case call.IsSoldOut():
 		current.PutAmendment(request, record, code, protocol.Grant{Pool: call.Response.Grant.Pool})
 		return true, nil
-	case call.IsUncertain() && (record.FindExcessRemoval(request) != "" || cmp.Or(request.Cart.RequiredState, record.State) != record.State):
+	case current.pendingRemovals[request.ReleaseID] != nil:
+	case call.IsUncertain() && (hasAddition(request) || record.FindExcessRemoval(request) != "" || cmp.Or(request.Cart.RequiredState, record.State) != record.State):
 		return false, nil
 	case call.IsUncertain():
 		if err := current.importAdditionsOf(request); err != nil {

@@ -86,10 +86,8 @@ func omitUncertainCalls(group []RecordedCall) []RecordedCall {
 	})
 	return slices.DeleteFunc(group, func(call RecordedCall) bool {
 		switch request := &call.Request; {
-		case !call.IsUncertain() || request.Operation == protocol.OperationRelease || request.Operation == protocol.OperationCancel:
+		case !call.IsUncertain() || request.Operation == protocol.OperationRelease || request.Operation == protocol.OperationCancel || request.Operation == protocol.OperationAmend:
 			return false
-		case request.Operation == protocol.OperationAmend: // Its additions may have been sold out.
-			return slices.ContainsFunc(request.Cart.Items, func(item protocol.Item) bool { return item.Quantity > 0 })
 		case request.Operation == protocol.OperationAdjust:
 			return hasOutcome || request.Quantity < 0
 		default:
@@ -106,7 +104,7 @@ func groupCalls(calls []RecordedCall, isDeleted func(operation protocol.Operatio
 	}
 	hasLiveAmendment := map[string]bool{}
 	for _, call := range calls {
-		if call.Request.Operation == protocol.OperationAmend && !call.IsUncertain() && !call.IsSoldOut() && hasLivePool(&call.Request) {
+		if call.Request.Operation == protocol.OperationAmend && call.IsSuccess() && hasLivePool(&call.Request) {
 			hasLiveAmendment[call.Request.ID] = true
 		}
 	}
@@ -144,7 +142,7 @@ func (s *settlement) checkPoolsKnown(group []RecordedCall) error {
 	for _, call := range group {
 		items := call.Request.ListItems()
 		switch {
-		case call.IsSoldOut() || !isDecision(&call.Request) && (call.Request.Operation != protocol.OperationAmend || call.IsUncertain()):
+		case call.IsSoldOut() || !isDecision(&call.Request) && (call.Request.Operation != protocol.OperationAmend || !call.IsSuccess()):
 			continue
 		case call.Request.IsChoice():
 			items = []protocol.Item{{Pool: cmp.Or(call.Response, &protocol.Response{}).Grant.Pool}}

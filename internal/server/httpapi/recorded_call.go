@@ -86,7 +86,7 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 	case body.Code == refusals[protocol.CodeCancelled].problem.code && operation == protocol.OperationGrant:
 		response.Code = protocol.CodeCancelled
 	case body.Code == refusals[protocol.CodeGrantNotFound].problem.code &&
-		(operation == protocol.OperationConfirm || operation == protocol.OperationExtend || operation == protocol.OperationRelease):
+		(operation == protocol.OperationConfirm || operation == protocol.OperationExtend || operation == protocol.OperationRelease || operation == protocol.OperationAmend):
 		response.Code = protocol.CodeGrantNotFound
 	case slices.ContainsFunc(refusals[:], func(known refusal) bool { return known.problem != nil && known.problem.code == body.Code }),
 		slices.ContainsFunc(undeliveredProblems, func(known *Problem) bool { return known.code == body.Code }):

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -85,6 +86,11 @@ func TestSettlementImportsAmendmentsAndChoicesInAnyOrder(t *testing.T) {
 	scenario.replaceSite(0)
 	recorded := scenario.ListRecordedCalls()
 	slices.Reverse(recorded)
+	index := slices.IndexFunc(recorded, func(call disaster.RecordedCall) bool { return call.Request.Cart == calls[3].Request.Cart })
+	_, err := scenario.Settle(disaster.SettleOptions{Calls: slices.Delete(slices.Clone(recorded), index, index+1)})
+	scenario.require(err != nil && strings.Contains(err.Error(), "no line adds"), "err=%v, expected a conflict for the missing amendment", err)
+	recorded[index].Response, calls = &protocol.Response{Code: protocol.CodeTimeout}, slices.Delete(calls, 3, 4)
+	scenario.loss.unverifiedCalls[scenario.recorder.firstCalls[calls[0].Request.ID]] = true
 	scenario.settle(disaster.SettleOptions{Calls: recorded})
 	scenario.expectAllocated(map[string]int64{"stalls": 3, "circle": 1, showPool: 5})
 	scenario.expectReplays(calls)
