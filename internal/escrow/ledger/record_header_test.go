@@ -15,6 +15,9 @@ func TestRecordsKeepTheirFieldsAndTime(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		ledger, expected := loadLedger(t, newMemoryStore()), rapid.Make[Record]().Draw(t, "record")
 		timeMillis, changeID := rapid.Int64Range(0, 1<<48-1).Draw(t, "time"), rapid.String().Draw(t, "id")
+		if expected.Pool == "" && !expected.IsCart() {
+			expected.Order = nil // An id without a pool has none.
+		}
 		if order := expected.Order; order != nil {
 			order.Choices = append([]string(nil), order.Choices[:min(len(order.Choices), protocol.MaxChoices)]...)
 			order.ChoiceCount = len(order.Choices)

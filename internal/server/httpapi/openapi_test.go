@@ -23,9 +23,10 @@ var exampleBodies = map[string]string{
 	"makeIds":         `{"pool":"show","count":2}`,
 	"release":         `{"id":"r","quantity":1}`,
 	"extend":          `{"id":"e","ttl_ms":1000}`,
+	"amend":           `{"id":"e","add":[{"pool":"a","quantity":1}],"remove":[{"pool":"b","quantity":2}],"if_state":"confirmed"}`,
 	"confirm":         `{"durability":"remote"}`,
 	"cancel":          `{"if_state":"held"}`,
-	"createPool":      `{"limit":10,"site_weights":{"fra":2}}`,
+	"createPool":      `{"limit":10,"parent":"venue","site_weights":{"fra":2}}`,
 	"openPool":        `{"id":"a"}`,
 	"closePool":       `{"id":"a"}`,
 	"applyFault":      `{"action":"cut","sites":["fra","nyc"]}`,
@@ -34,6 +35,7 @@ var exampleBodies = map[string]string{
 	"placePool":       `{"id":"a","site_weights":{"fra":2}}`,
 	"batch": `{"requests":[{"op":"grant","id":"a","pool":"show","quantity":1},{"op":"release","grant_id":"a"},` +
 		`{"op":"grant","id":"b","items":[{"pool":"show","quantity":1}]},{"op":"extend","grant_id":"b","id":"e","ttl_ms":1},` +
+		`{"op":"grant","id":"c","any_of":["show","b"],"quantity":1,"min_quantity":1},{"op":"amend","grant_id":"a","id":"e","add":[{"pool":"b","quantity":1}]},` +
 		`{"op":"confirm","grant_id":"a"},{"op":"cancel","grant_id":"a"}]}`,
 }
 
@@ -147,8 +149,8 @@ func TestEveryCallOnAnIDOfADeletedPoolMatchesDescription(t *testing.T) {
 			}
 		}
 	}
-	if routeCount != 5 {
-		t.Errorf("routeCount=%d, expected 5", routeCount)
+	if routeCount != 6 {
+		t.Errorf("routeCount=%d, expected 6", routeCount)
 	}
 }
 
