@@ -1,0 +1,43 @@
+# Parents, amendments and choices
+
+## The problem
+
+A trial as the seller of a seated tour failed in three ways. A grant that omitted the venue's pool sold 8 seats in a venue of 4. An upgrade at a full venue got `sold_out`, and a refund
+took a call per pool, between which a crash left the pools disagreeing. Finding any section with four seats took a call and an id per guess.
+
+## One mechanism
+
+All three are a signed number of units per pool. The positive ones wait as a [cart](carts.md), and the negative ones return under its intent, so leases, handoffs and transfers are unchanged.
+The allocator gained one primitive: a parked call can *restart*. That happens when a shard learns of a parent, when a hold becomes due under its amendment, and when a choice has a better option.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How does a shard know the parent? | It is part of the `Sale`, which already accompanies the first rights | A broadcast at the creation gives every shard a row for every section, and proves nothing during a cut |
+| Where are the new fields of a record? | In a second array, only if it is needed. A plain grant's record has not grown | Fields of `Item` cost every cart 3 bytes for each |
+| How does a new incarnation finish a partial return? | The record has the units that each item must return, and its item events have their own key | A record for the intent, as first designed, needs an end marker, and an order against the latest version of the grant. Rewriting the record for each item is quadratic: about 1 MB for 48 |
+| How does a parent's origin forget its children? | It does not: a row for each stays, like a tombstone | Deleting them with the parent makes one log entry as large as all their names |
+| In which order are amendments imported? | All additions first, since an import needs no free units | A search for a feasible order can end an order too early, by an amendment that removes all |
+| What does a shard without rights name in `sold_out`? | The origin's floor says that the pool is a child | A member `pool` in every refusal changes the replays of earlier releases |
+
+A child's `--assume-sold` grant counts in no ancestor. Each pool has its own surplus, so counting it twice made a deficit by arithmetic.
+
+## The wait of a choice
+
+Simulator, three sites 150 ms apart, eight sections of 200 seats that sell out in 3 s, eight seeds of 1,000 calls. The figures are the p99 of all calls, and the range of the seeds' own.
+
+| Variant | Ids at the first pool's broker | Hashed ids |
+| --- | --- | --- |
+| Bounds of all pools at once, wait of 250 ms | 321 ms (246 to 440) | 272 ms (256 to 337) |
+| The same, wait of 200 ms | 360 ms (223 to 539) | 304 ms (220 to 474) |
+| Also fetch the next pool's units, 250 ms | 274 ms (209 to 336) | 270 ms (250 to 462) |
+| The same, 200 ms | 259 ms (218 to 373) | 227 ms (213 to 341) |
+
+The tail is a call that learns after one round trip that its pool is empty, and then finds the next one's units in other sites. A shorter wait alone does not help, because the shard has nothing to take.
+The third row was chosen. The fourth leaves only 50 ms beyond the round trip for the preferred pool's units to arrive. Seeds differ more than variants do, so the ranking is weak.
+
+## Mistakes
+
+- The model of parents failed at first. Its release step gave a child's unit to a shard without the parent, which the real handoff does not do.
+- A granted choice was a plain record. It outlives a deleted chosen pool, whose expiry then failed for ever. One of the first 50 random seeds found that, and the record is now a cart.
+- An unanswered amendment with additions was left out of a settlement. A later response could then show seats that the order lacked. The import now applies it, or refuses the file.
+- The history checker assumes that an id's units only fall. Runs with these features have a checker of their own, which compares final states and not intervals. The load generator instead converts each call to grants and releases of single pools.
