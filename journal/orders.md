@@ -23,17 +23,18 @@ A child's `--assume-sold` grant counts in no ancestor. Each pool has its own sur
 
 ## The wait of a choice
 
-Simulator, three sites 150 ms apart, eight sections of 200 seats that sell out in 3 s, eight seeds of 1,000 calls. The figures are the p99 of all calls, and the range of the seeds' own.
+Simulator, three sites 150 ms apart, eight sections of 200 seats that sell out in 3 s, 40 seeds of 1,000 calls. The figures are the p90 and p99 of all calls. A single seed's p99 ranges from 202 to 598 ms.
 
 | Variant | Ids at the first pool's broker | Hashed ids |
 | --- | --- | --- |
-| Bounds of all pools at once, wait of 250 ms | 321 ms (246 to 440) | 272 ms (256 to 337) |
-| The same, wait of 200 ms | 360 ms (223 to 539) | 304 ms (220 to 474) |
-| Also fetch the next pool's units, 250 ms | 274 ms (209 to 336) | 270 ms (250 to 462) |
-| The same, 200 ms | 259 ms (218 to 373) | 227 ms (213 to 341) |
+| Bounds of all pools at once, wait of 250 ms (chosen) | 169, 300 ms | 163, 289 ms |
+| The same, wait of 200 ms | 168, 307 ms | 166, 297 ms |
+| Also fetch the next pool's units, 250 ms | 206, 299 ms | 224, 306 ms |
+| The same, 200 ms | 201, 259 ms | 208, 289 ms |
 
-The tail is a call that learns after one round trip that its pool is empty, and then finds the next one's units in other sites. A shorter wait alone does not help, because the shard has nothing to take.
-The third row was chosen. The fourth leaves only 50 ms beyond the round trip for the preferred pool's units to arrive. Seeds differ more than variants do, so the ranking is weak.
+The tail is a call that learns after one round trip that its pool is empty, and then finds the next one's units in other sites. A shorter wait does not help, because the shard has nothing to take.
+Fetching the next pool's units looked like a gain of 47 ms over eight seeds. Over 40 it raised the p90, and gained only together with a wait that leaves the preferred pool's units 50 ms to spare.
+It is in the commit "Fetch the next option's units while a choice waits", and was removed.
 
 ## Mistakes
 

@@ -9,6 +9,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
+	"github.com/escrowd/escrowd/internal/escrow/proof"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
@@ -24,8 +25,6 @@ type choice struct {
 	bounds       []bound
 	missingPools []string
 	selected     protocol.Item
-	// nextPool is the option that follows selected if that sells out, or nil.
-	nextPool     *pool
 	nextReviewAt time.Duration
 }
 
@@ -44,14 +43,10 @@ type option struct {
 
 func (waiter *waiter) isObserver() bool { return waiter.itemIndex == observerIndex }
 
-// addObserverNeeds also fetches the units of the next option, which saves a round trip once a pool sells out: see journal/orders.md.
-func (waiter *waiter) addObserverNeeds(now time.Duration, pool *pool, needs *waiterNeeds) {
-	if units := waiter.choice.selected.Quantity; pool == waiter.choice.nextPool && !pool.rights.IsOversized(units) {
-		needs.units.Add(units, units)
-	}
+func (waiter *waiter) requestBound(now time.Duration, pool *pool, need *proof.Need) {
 	if units := waiter.getUnits(); units > pool.getSpareUnits() && !pool.proof.ProvesSoldOut(now, waiter.arrivedAt, units) {
-		needs.proof.AddRequest(units, waiter.arrivedAt, false)
-		needs.proof.RequestsEstimate = needs.proof.RequestsEstimate || now-waiter.arrivedAt >= timing.ChoiceWaitTime
+		need.AddRequest(units, waiter.arrivedAt, false)
+		need.RequestsEstimate = need.RequestsEstimate || now-waiter.arrivedAt >= timing.ChoiceWaitTime
 	}
 }
 
@@ -181,10 +176,6 @@ func (decider *decider) parkChoice(current *call, options []option, selectedInde
 	items := make([]cartItem, len(waitedPools))
 	for index, pool := range waitedPools {
 		items[index] = cartItem{pool: pool, units: current.choice.selected.Quantity}
-	}
-	current.choice.nextPool = nil
-	if index := slices.IndexFunc(options[selectedIndex+1:], func(next option) bool { return next.reachableUnits >= current.choice.selected.Quantity }); index >= 0 {
-		current.choice.nextPool = options[selectedIndex+1+index].lineage[0]
 	}
 	parked := decider.parkCart(waitedPools[0], current, items)
 	for _, other := range options {

@@ -77,7 +77,7 @@ func (decider *decider) reviewWaiters(pool *pool) (needs waiterNeeds) {
 	pool.isKnownToExist = pool.isKnownToExist || estimate.MaxUnallocated != protocol.NoBound
 	pool.waiters = slices.DeleteFunc(pool.waiters, func(waiter *waiter) bool {
 		if waiter.isObserver() {
-			waiter.addObserverNeeds(now, pool, &needs)
+			waiter.requestBound(now, pool, &needs.proof)
 			return false
 		}
 		units, age := waiter.getUnits(), now-waiter.arrivedAt
