@@ -61,6 +61,22 @@ func TestPromisesHoldUnderEveryFault(t *testing.T) {
 	}
 }
 
+func TestOrdersKeepThePromisesUnderFaults(t *testing.T) {
+	longtest.SkipByDefault(t)
+	t.Chdir(t.TempDir())
+	const traffic = `"rate": 100, "quantity_weights": {"1": 1, "4": 1}, "duplicate_fraction": 0.1, "release_fraction": 0.2, "release_delay_s": [0, 1],
+		"hold_fraction": 0.3, "hold_ttl_s": 1, "extend_fraction": 0.5, "confirm_fraction": 0.7, "confirm_delay_s": [0.3, 1.2]`
+	text := fmt.Sprintf(`{"cluster": {"sites": 2, "nodes_per_site": 3, "rtt_ms": 20}, "duration_s": 5,
+		"pools": [{"count": 4, "limit": 150}, {"count": 1, "limit": 2000}, {"count": 1, "limit": 1000, "parent": 4}, {"count": 4, "limit": 300, "parent": 5}],
+		"streams": [{%[1]s, "pools": {"count": 1}, "any_of": 4, "min_quantity": 2}, {%[1]s, "pools": {"first": 6, "count": 2}, "any_of": 3},
+			{%[1]s, "pools": {"first": 6, "count": 3}, "exchange_fraction": 0.8}],
+		"faults": [{"at_s": 1, "for_s": 1, "action": "kill", "site": 0, "nodes": [1]}, {"at_s": 2.5, "for_s": 1, "action": "partition", "groups": [[0], [1]]}]}`, traffic)
+	if err := os.WriteFile("workload.json", []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	checkCommandLine(t, "bench workload.json --work-dir .", false, "Verdict: PASS")
+}
+
 func TestSplitRun(t *testing.T) {
 	longtest.SkipByDefault(t)
 	writeWorkload(t, 2, "")

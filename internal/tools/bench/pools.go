@@ -35,7 +35,11 @@ func (run *Run) CreatePools(ctx context.Context) error {
 func (run *Run) listPoolRequests(start time.Time) (requests []client.PoolRequest) {
 	for index, group := range run.Workload.RangeGroups {
 		if (group.OpensAt == 0) == start.IsZero() {
-			requests = append(requests, client.PoolRequest{Name: run.Cluster.FormatPoolName(index), Limit: group.Limit, OpensAt: start.Add(group.OpensAt.GetDuration())})
+			request, ancestors := client.PoolRequest{Name: run.Cluster.FormatPoolName(index), Limit: group.Limit, OpensAt: start.Add(group.OpensAt.GetDuration())}, run.Workload.ListAncestors(index)
+			if len(ancestors) > 0 {
+				request.Parent = run.Cluster.FormatPoolName(ancestors[0])
+			}
+			requests = append(requests, request)
 		}
 	}
 	return requests
@@ -70,8 +74,16 @@ func (run *Run) createPools(ctx context.Context, requests []client.PoolRequest) 
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(creationsPerSite * len(clients))
+	// A parent precedes its children in requests.
+	creations := map[string]chan struct{}{}
 	for index := 0; index < len(requests) && groupCtx.Err() == nil; index++ {
+		parentCreation, creation := creations[requests[index].Parent], make(chan struct{})
+		creations[requests[index].Name] = creation
 		group.Go(func() error {
+			defer close(creation)
+			if parentCreation != nil {
+				<-parentCreation
+			}
 			return run.createPool(groupCtx, clients[index%len(clients)], requests[index], index == 0)
 		})
 	}

@@ -98,6 +98,7 @@ var classNames = [loadgen.ClassCount]struct{ key, label string }{
 	loadgen.ClassOpenReleases:    {"open_releases", "releases, open pools"},
 	loadgen.ClassSoldOutReleases: {"sold_out_releases", "releases, sold-out pools"},
 	loadgen.ClassExtensions:      {"extensions", "extensions"},
+	loadgen.ClassExchanges:       {"exchanges", "exchanges"},
 	loadgen.ClassConfirms:        {"confirms", "confirms"},
 	loadgen.ClassBareAttempts:    {"bare_attempts", "bare ids: attempts"},
 	loadgen.ClassBareFollowUps:   {"bare_follow_ups", "bare ids: releases and confirms"},

@@ -8,8 +8,11 @@ import (
 	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
-// itemIndexShift puts the index of a cart's item above every Attempt.Sequence.
-const itemIndexShift = 40
+// These put the index of a cart's item, and that of a choice's pool, above every Attempt.Sequence.
+const (
+	itemIndexShift   = 40
+	choiceIndexShift = 48
+)
 
 // reduceCart makes a response about a cart look like one about its first pool, if it has the requested items and they have
 // equal units. For a refusal, it sets call.Pool to the pool that it names.

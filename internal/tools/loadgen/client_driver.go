@@ -63,6 +63,12 @@ func (driver *clientDriver) send(ctx context.Context, try try, call *history.Cal
 	case history.OperationRelease:
 		release, err = connected.Release(ctx, client.ReleaseRequest{GrantID: id})
 		grant.Remaining, grant.Replayed = release.Remaining, release.Replayed
+	case operationAmend:
+		grant, err = connected.Amend(ctx, client.AmendRequest{
+			GrantID: id, ID: amendmentID,
+			Add:    []client.Item{{Pool: driver.target.FormatPoolName(try.attempt.GetExchangePool()), Quantity: try.attempt.Quantity}},
+			Remove: []client.Item{{Pool: driver.target.FormatPoolName(try.attempt.Pool), Quantity: try.attempt.Quantity}},
+		})
 	case history.OperationConfirm:
 		grant, err = connected.Confirm(ctx, id)
 	default:
@@ -83,6 +89,10 @@ func (driver *clientDriver) send(ctx context.Context, try try, call *history.Cal
 
 func (driver *clientDriver) makeGrantRequest(id string, attempt *workload.Attempt) client.GrantRequest {
 	request := client.GrantRequest{ID: id, TTL: attempt.TTL}
+	if attempt.IsChoice() {
+		request.AnyOf, request.Quantity, request.MinQuantity = listChoiceNames(attempt, driver.target), attempt.Quantity, attempt.GetMinQuantity()
+		return request
+	}
 	if !attempt.IsCart() {
 		request.Pool, request.Quantity = driver.target.FormatPoolName(attempt.Pool), attempt.Quantity
 		return request

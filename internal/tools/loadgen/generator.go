@@ -268,7 +268,7 @@ func (generator *Generator) recordCall(attemptIndex int, call *history.Call) {
 	bucket := &generator.buckets[attemptIndex%bucketCount]
 	bucket.Lock()
 	defer bucket.Unlock()
-	if generator.config.Plan.Attempts[attemptIndex].IsCart() {
+	if needsConversion(&generator.config.Plan.Attempts[attemptIndex]) {
 		bucket.cartCalls = append(bucket.cartCalls, indexedCall{attemptIndex, *call})
 	} else {
 		bucket.calls = append(bucket.calls, *call)
@@ -284,7 +284,7 @@ func (generator *Generator) ListCalls() (groups [][]history.Call) {
 			callsByAttempt[cartCall.attemptIndex] = append(callsByAttempt[cartCall.attemptIndex], cartCall.call)
 		}
 		for attemptIndex, calls := range callsByAttempt {
-			bucket.calls = appendCartHistory(bucket.calls, &generator.config.Plan.Attempts[attemptIndex], calls)
+			bucket.calls = appendOrderHistory(bucket.calls, &generator.config.Plan.Attempts[attemptIndex], calls)
 		}
 		bucket.cartCalls = nil
 		groups = append(groups, bucket.calls)

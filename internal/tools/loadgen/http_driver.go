@@ -153,6 +153,9 @@ func (driver *httpDriver) send(ctx context.Context, try try, call *history.Call)
 	case history.OperationExtend:
 		request.Header.SetRequestURI("/v1/grants/" + url.PathEscape(id) + "/extensions")
 		request.SetBody(append(appendExtensionMembers([]byte("{"), try.attempt), '}'))
+	case operationAmend:
+		request.Header.SetRequestURI("/v1/grants/" + url.PathEscape(id) + "/amendments")
+		request.SetBody(append(driver.appendExchangeMembers([]byte("{"), try.attempt), '}'))
 	case history.OperationConfirm:
 		request.Header.SetRequestURI("/v1/grants/" + url.PathEscape(id) + "/confirm")
 	default:
@@ -168,19 +171,27 @@ func (driver *httpDriver) send(ctx context.Context, try try, call *history.Call)
 
 func (driver *httpDriver) appendGrantMembers(output []byte, id string, attempt *workload.Attempt) []byte {
 	output = append(append(output, `"id":"`...), id...)
-	prefix, suffix := `",`, ""
-	if attempt.IsCart() {
-		prefix, suffix = `","items":[{`, "}]"
+	switch {
+	case attempt.IsChoice():
+		output = driver.appendChoiceMembers(append(output, `",`...), attempt)
+	case attempt.IsCart():
+		prefix := `","items":[{`
+		for pool := range attempt.RangePools {
+			output, prefix = driver.appendItemMembers(append(output, prefix...), pool, attempt.Quantity), "},{"
+		}
+		output = append(output, "}]"...)
+	default:
+		output = driver.appendItemMembers(append(output, `",`...), attempt.Pool, attempt.Quantity)
 	}
-	for pool := range attempt.RangePools {
-		output = append(append(append(output, prefix...), `"pool":"`...), driver.target.FormatPoolName(pool)...)
-		output, prefix = strconv.AppendInt(append(output, `","quantity":`...), attempt.Quantity, 10), "},{"
-	}
-	output = append(output, suffix...)
 	if attempt.TTL > 0 {
 		output = strconv.AppendInt(append(output, `,"ttl_ms":`...), attempt.TTL.Milliseconds(), 10)
 	}
 	return output
+}
+
+func (driver *httpDriver) appendItemMembers(output []byte, pool uint32, quantity int64) []byte {
+	output = append(append(output, `"pool":"`...), driver.target.FormatPoolName(pool)...)
+	return strconv.AppendInt(append(output, `","quantity":`...), quantity, 10)
 }
 
 func appendExtensionMembers(output []byte, attempt *workload.Attempt) []byte {
@@ -221,6 +232,8 @@ func (driver *httpDriver) decodeResponse(call *history.Call, attempt *workload.A
 func (decoded *document) fillCall(call *history.Call, attempt *workload.Attempt, target *Target, id string, status int) (reason string) {
 	if attempt.IsCart() {
 		decoded.reduceCart(call, attempt, target)
+	} else if needsConversion(attempt) {
+		decoded.selectPool(call, attempt, target)
 	}
 	successStatus := http.StatusOK
 	if call.Operation == history.OperationGrant {
@@ -239,6 +252,8 @@ func (decoded *document) fillCall(call *history.Call, attempt *workload.Attempt,
 	case status == http.StatusLocked && decoded.Code == "pool_closed":
 		call.Result = history.ResultPoolClosed
 	case status != successStatus:
+	case call.Operation == operationAmend && decoded.ID == id && decoded.isExchanged(attempt, target):
+		call.Result = history.ResultOK
 	case call.Operation == history.OperationCancel && decoded.ID == id:
 		call.Result = history.ResultOK
 	case call.Operation == history.OperationRelease && decoded.Released >= 0:

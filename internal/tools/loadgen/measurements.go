@@ -23,6 +23,7 @@ const (
 	ClassBareAttempts
 	ClassBareFollowUps
 	ClassDuplicates
+	ClassExchanges
 	ClassCount
 )
 
@@ -109,9 +110,10 @@ func isRefusalOrFinal(call *history.Call) bool {
 	return call.Result.IsFinal() || call.Result == history.ResultPoolClosed
 }
 
-// addRequest records a finished request. The result of response is not final if no final response arrived.
-func (measurements *Measurements) addRequest(request *request, response *history.Call, plan *workload.Plan) {
-	attempt, ideal, wait := request.attempt, &plan.Pools[request.attempt.Pool], InfiniteWait
+// addRequest records a finished request, whose attempt is resolved if it is a granted choice.
+// The result of response is not final if no final response arrived.
+func (measurements *Measurements) addRequest(request *request, attempt *workload.Attempt, response *history.Call, plan *workload.Plan) {
+	ideal, wait := &plan.Pools[attempt.Pool], InfiniteWait
 	measurements.getSecond(request.scheduledAt).RequestCount++
 	if isRefusalOrFinal(response) {
 		wait = response.End - request.scheduledAt
@@ -122,7 +124,7 @@ func (measurements *Measurements) addRequest(request *request, response *history
 		waits[ClassDuplicates].Record(wait)
 		return
 	}
-	measurements.addSales(request, response)
+	measurements.addSales(request, attempt, response)
 	switch {
 	case request.operation == history.OperationRead:
 	case attempt.HasBareID && request.operation == history.OperationGrant:
@@ -131,6 +133,8 @@ func (measurements *Measurements) addRequest(request *request, response *history
 		waits[ClassBareFollowUps].Record(wait)
 	case request.operation == history.OperationExtend:
 		waits[ClassExtensions].Record(wait)
+	case request.operation == operationAmend:
+		waits[ClassExchanges].Record(wait)
 	case request.operation == history.OperationConfirm:
 		waits[ClassConfirms].Record(wait)
 	case request.operation == history.OperationRelease && request.scheduledAt < ideal.SoldOutAt:
@@ -173,12 +177,16 @@ func (measurements *Measurements) addAttemptWithSeats(request *request, wait tim
 	}
 }
 
-func (measurements *Measurements) addSales(request *request, response *history.Call) {
-	attempt, isGrant := request.attempt, request.operation == history.OperationGrant
+func (measurements *Measurements) addSales(request *request, attempt *workload.Attempt, response *history.Call) {
+	isGrant := request.operation == history.OperationGrant
 	if isGrant && response.Result == history.ResultOK {
 		measurements.getSecond(response.End).GrantCount++
 	} else if isGrant && isRefusalOrFinal(response) {
 		measurements.getSecond(response.End).RefusalCount++
+	}
+	if request.operation == operationAmend && response.Result == history.ResultOK {
+		getElement(&measurements.Pools, int(attempt.Pool)).Sold -= attempt.Quantity
+		getElement(&measurements.Pools, int(attempt.GetExchangePool())).Sold += attempt.Quantity
 	}
 	for index := range attempt.RangePools {
 		switch pool := getElement(&measurements.Pools, int(index)); {
@@ -187,7 +195,9 @@ func (measurements *Measurements) addSales(request *request, response *history.C
 		case request.operation == history.OperationRelease && attempt.TTL == 0:
 			pool.Sold -= response.Released
 		case isGrant && response.Result == history.ResultOK:
-			measurements.Streams[attempt.Stream].GrantedUnits += attempt.Quantity
+			if index == attempt.Pool || !attempt.HasParent {
+				measurements.Streams[attempt.Stream].GrantedUnits += attempt.Quantity
+			}
 			if attempt.TTL == 0 {
 				pool.Sold += attempt.Quantity
 			}

@@ -100,7 +100,7 @@ func (generator *Generator) replayUntilDecided(ctx context.Context, driver *http
 		target.nodeIndex = rand.IntN(len(driver.pools[target.site]))
 		if time.Now().After(giveUpAt) {
 			id := generator.getID(batch[0].attemptIndex)
-			return batch, fmt.Errorf("read back: %v of id=%s is undecided after timeout=%v: %s", batch[0].operation, id, timeout, reason)
+			return batch, fmt.Errorf("read back: id=%s is undecided after timeout=%v: %s", id, timeout, reason)
 		}
 		select {
 		case <-ctx.Done():
@@ -117,7 +117,11 @@ func (generator *Generator) replayBatch(ctx context.Context, driver *httpDriver,
 	body := []byte(`{"requests":[`)
 	for _, item := range batch {
 		attempt := &attempts[item.attemptIndex]
-		body = append(append(append(body, `{"op":"`...), item.operation.String()...), `",`...)
+		if item.operation == operationAmend {
+			body = append(driver.appendExchangeMembers(append(body, `{"op":"amend",`...), attempt), ',')
+		} else {
+			body = append(append(append(body, `{"op":"`...), item.operation.String()...), `",`...)
+		}
 		if item.operation == history.OperationExtend {
 			body = append(appendExtensionMembers(body, attempt), ',')
 		}

@@ -272,15 +272,19 @@ func (generator *Generator) scheduleTry(request *request, delay time.Duration) {
 }
 
 var followUpOperations = [...]history.Operation{
-	workload.FollowUpRelease: history.OperationRelease,
-	workload.FollowUpConfirm: history.OperationConfirm,
-	workload.FollowUpAbandon: history.OperationRead,
+	workload.FollowUpRelease:  history.OperationRelease,
+	workload.FollowUpConfirm:  history.OperationConfirm,
+	workload.FollowUpAbandon:  history.OperationRead,
+	workload.FollowUpExchange: operationAmend,
 }
 
 // finishRequest measures a request and schedules its follow-up. The caller holds generator.mutex.
 func (generator *Generator) finishRequest(finished *request, response *history.Call) {
 	attempt := finished.attempt
-	generator.measurements.addRequest(finished, response, generator.config.Plan)
+	if attempt.IsChoice() && response.Result == history.ResultOK {
+		attempt = new(attempt.Resolve(response.Pool, response.Quantity))
+	}
+	generator.measurements.addRequest(finished, attempt, response, generator.config.Plan)
 	generator.pendingCount--
 	if response.Result == history.ResultPoolClosed && !finished.isDuplicate {
 		generator.wasClosed[finished.attemptIndex] = true

@@ -17,6 +17,7 @@ const (
 	FollowUpRelease
 	FollowUpConfirm
 	FollowUpAbandon // The hold is left to expire.
+	FollowUpExchange
 )
 
 // maxExtraItems keeps an Attempt small and free of pointers.
@@ -39,6 +40,9 @@ type Attempt struct {
 	Site, DuplicateSite           uint8
 	FollowUp                      FollowUp
 	HasBareID, HasDuplicate       bool
+	// HasParent says that the extra pools are the ancestors of Pool, which the request does not name.
+	HasParent                bool
+	ChoiceCount, minQuantity uint8
 	// HasExtension extends the hold by its TTL after GetExtensionDelay.
 	HasExtension bool
 	// HasSeats is set if the ideal central counter grants the attempt.
@@ -47,10 +51,10 @@ type Attempt struct {
 	IsEarly bool
 }
 
-// IsCart reports whether the attempt has more pools than Pool.
-func (attempt *Attempt) IsCart() bool { return attempt.extraPoolCount > 0 }
+// IsCart reports whether the attempt names more pools than Pool.
+func (attempt *Attempt) IsCart() bool { return attempt.extraPoolCount > 0 && !attempt.HasParent }
 
-// RangePools yields Pool, and then the other pools of a cart. The attempt asks for Quantity units of each.
+// RangePools yields Pool, and then the other pools of a cart or the ancestors. The attempt needs Quantity units of each.
 func (attempt *Attempt) RangePools(yield func(uint32) bool) {
 	if yield(attempt.Pool) {
 		slices.Values(attempt.extraPools[:attempt.extraPoolCount])(yield)
@@ -109,6 +113,8 @@ type streamGenerator struct {
 	nextArrival            Seconds
 	sites, quantityIndexes distribution
 	quantities             []int64
+	// listAncestors is nil if no pool has a parent.
+	listAncestors func(pool uint32) []uint32
 }
 
 func (workload *Workload) newStreamGenerator(index int) *streamGenerator {
@@ -118,6 +124,9 @@ func (workload *Workload) newStreamGenerator(index int) *streamGenerator {
 		poolSelector: workload.newPoolSelector(stream), index: uint16(index), nextArrival: stream.Start, quantities: quantities,
 		random: rand.New(rand.NewPCG(uint64(workload.Seed), uint64(index))),
 		sites:  newDistribution(stream.SiteWeights), quantityIndexes: newDistribution(quantityWeights),
+	}
+	if workload.hasParents() {
+		generator.listAncestors = workload.ListAncestors
 	}
 	generator.drawNextArrival()
 	return generator
@@ -159,6 +168,7 @@ func (generator *streamGenerator) drawAttempt(trafficEnd time.Duration) Attempt 
 	generator.drawExtraPools(random, &attempt)
 	attempt.HasExtension = attempt.TTL > 0 && generator.ExtendFraction > 0 && random.Float64() < generator.ExtendFraction
 	attempt.HasExtension = attempt.HasExtension && attempt.Arrival+attempt.GetExtensionDelay() < trafficEnd
+	generator.addOrderFields(&attempt, trafficEnd)
 	generator.drawNextArrival()
 	return attempt
 }

@@ -91,15 +91,28 @@ func (workload *Workload) MakeFilteredPlan(isIncluded func(Attempt) bool) *Plan 
 		sequence uint64
 		pool     uint32
 		units    int64
+		// isExchange moves the units to the next pool, if that has enough.
+		isExchange bool
 	}
 	var returns deadline.Queue[pendingReturn]
 	plan, free := &Plan{}, workload.ListLimits()
 	for _, group := range workload.RangeGroups {
 		plan.Pools = append(plan.Pools, IdealPool{Limit: group.Limit, OpensAt: group.OpensAt.GetDuration(), SoldOutAt: deadline.Never})
 	}
-	for attempt := range workload.generateAttempts() {
-		for returned, isDue := returns.PopDue(attempt.Arrival); isDue; returned, isDue = returns.PopDue(attempt.Arrival) {
-			free[returned.pool] += returned.units
+	applyReturns := func(now time.Duration) {
+		for returned, isDue := returns.PopDue(now); isDue; returned, isDue = returns.PopDue(now) {
+			if pool, units := returned.pool, returned.units; !returned.isExchange {
+				free[pool] += units
+			} else if free[pool+1] >= units {
+				free[pool], free[pool+1] = free[pool]+units, free[pool+1]-units
+				plan.Pools[pool].Sold, plan.Pools[pool+1].Sold = plan.Pools[pool].Sold-units, plan.Pools[pool+1].Sold+units
+			}
+		}
+	}
+	for drawn := range workload.generateAttempts() {
+		attempt := drawn
+		if applyReturns(attempt.Arrival); drawn.IsChoice() {
+			attempt = drawn.resolveIdeally(free)
 		}
 		isOpen, isCovered := true, true
 		for index := range attempt.RangePools {
@@ -113,7 +126,7 @@ func (workload *Workload) MakeFilteredPlan(isIncluded func(Attempt) bool) *Plan 
 				if delay := attempt.getReturnDelay(); delay == deadline.Never {
 					pool.Sold += attempt.Quantity
 				} else {
-					returns.Set(pendingReturn{attempt.Sequence, index, attempt.Quantity}, attempt.Arrival+delay)
+					returns.Set(pendingReturn{attempt.Sequence, index, attempt.Quantity, false}, attempt.Arrival+delay)
 				}
 			} else if isOpen && isShort {
 				pool.SoldOutAt = min(pool.SoldOutAt, attempt.Arrival)
@@ -122,9 +135,13 @@ func (workload *Workload) MakeFilteredPlan(isIncluded func(Attempt) bool) *Plan 
 			attempt.IsEarly = attempt.IsEarly && !isNearLimit
 			pool.IsHot = pool.IsHot || isShort || attempt.Arrival < pool.OpensAt || isNearLimit
 		}
-		if isIncluded(attempt) {
-			plan.Attempts = append(plan.Attempts, attempt)
+		if attempt.HasSeats && attempt.FollowUp == FollowUpExchange {
+			returns.Set(pendingReturn{attempt.Sequence, attempt.Pool, attempt.Quantity, true}, attempt.Arrival+attempt.FollowUpDelay)
+		}
+		if drawn.HasSeats, drawn.IsEarly = attempt.HasSeats, attempt.IsEarly; isIncluded(drawn) {
+			plan.Attempts = append(plan.Attempts, drawn)
 		}
 	}
+	applyReturns(workload.Duration.GetDuration())
 	return plan
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 const (
@@ -60,6 +62,11 @@ func (workload *Workload) validate() error {
 	poolCount := 0
 	for index, group := range workload.Pools {
 		field := root.enterField("pools[%d]", index)
+		if group.Parent != nil && requireBetween(field, "parent", *group.Parent, 0, poolCount-1) && len(*root.errors) == 0 {
+			field.require(len(workload.ListAncestors(uint32(*group.Parent)))+2 <= protocol.MaxPoolLevels, "parent", *group.Parent, "is at the last level")
+			parentGroup, _ := workload.findGroup(uint32(*group.Parent))
+			field.require(parentGroup.OpensAt == 0, "parent", *group.Parent, "must have no opens_at_s")
+		}
 		if requireBetween(field, "count", group.Count, 1, maxPoolCount) {
 			poolCount += group.Count
 		}
@@ -138,6 +145,7 @@ func (stream *Stream) validate(field validator, workload *Workload, poolCount in
 	for index := range stream.ExtraItems {
 		stream.ExtraItems[index].validate(field.enterField("extra_items[%d]", index), poolCount)
 	}
+	stream.validateOrders(field, workload)
 	quantities, weights := stream.listQuantities()
 	for _, quantity := range quantities {
 		requireBetween(field, "quantity_weights key", quantity, 1, maxUnits)

@@ -74,6 +74,8 @@ type PoolGroup struct {
 	Limit int64 `json:"limit"`
 	// OpensAt is 0 for pools that are open from the start.
 	OpensAt Seconds `json:"opens_at_s"`
+	// Parent is the index of a pool of an earlier group, in the same show.
+	Parent *int `json:"parent,omitzero"`
 }
 
 // Stream is one Poisson process of buy attempts.
@@ -86,12 +88,15 @@ type Stream struct {
 	Shows             *ShowRange        `json:"shows,omitzero"`
 	Pools             PoolRange         `json:"pools"`
 	ExtraItems        []PoolRange       `json:"extra_items,omitzero"`
+	AnyOf             int               `json:"any_of,omitzero"`
+	MinQuantity       int               `json:"min_quantity,omitzero"`
 	QuantityWeights   map[int64]float64 `json:"quantity_weights"`
 	ForeignIDFraction float64           `json:"foreign_id_fraction"`
 	DuplicateFraction float64           `json:"duplicate_fraction"`
 	DuplicateDelay    *Range            `json:"duplicate_delay_s"`
 	ReleaseFraction   float64           `json:"release_fraction"`
 	ReleaseDelay      *Range            `json:"release_delay_s"`
+	ExchangeFraction  float64           `json:"exchange_fraction,omitzero"`
 	HoldFraction      float64           `json:"hold_fraction"`
 	HoldTTL           Seconds           `json:"hold_ttl_s"`
 	ExtendFraction    float64           `json:"extend_fraction"`
