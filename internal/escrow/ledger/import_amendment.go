@@ -64,7 +64,7 @@ func hasAddition(request *protocol.Request) bool {
 
 // isProvenAddition reports whether other responses show the additions of an amendment that has none of its own.
 func (current *importer) isProvenAddition(call *protocol.ImportedCall) bool {
-	return call.IsUncertain() && hasAddition(&call.Request) &&
+	return call.IsUncertain() && current.record.Remaining > 0 && hasAddition(&call.Request) &&
 		!slices.ContainsFunc(call.Request.Cart.Items, func(item protocol.Item) bool { return item.Quantity > max(current.getMissingUnits(item.Pool), 0) })
 }
 
