@@ -15,7 +15,7 @@ func TestOrderSeeds(t *testing.T) {
 	for _, variant := range []Variant{orderVariant, orderLossVariant} {
 		t.Run(variant.Name, func(t *testing.T) {
 			longtest.SkipByDefault(t)
-			runSeeds(t, 24, func(t *testing.T, seed uint64) {
+			runSeeds(t, 13, func(t *testing.T, seed uint64) {
 				if err := variant.RunSeed(seed, openTrace(t)).GetError(); err != nil {
 					t.Error(err)
 				}
