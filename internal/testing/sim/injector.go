@@ -259,8 +259,20 @@ func (injector *faultInjector) rollBackDisk() {
 
 func (injector *faultInjector) moveNodeAndBack() {
 	id := injector.drawNode()
-	injector.scheduleRollback(id, injector.simulator.MoveToNewMachine(id))
+	injector.scheduleRollback(id, injector.moveNode(id))
 	injector.simulator.Start(id)
+}
+
+// moveNode reboots the former machine if the node has accepted a vouch since the move. Only that can hide the move from
+// a voter: see TestAssumptionRevertedMoveAfterAVouch.
+func (injector *faultInjector) moveNode(id topology.NodeID) (moveBack func()) {
+	node := injector.simulator.nodes[id]
+	vouchCount, restore := node.vouchCount, injector.simulator.MoveToNewMachine(id)
+	return func() {
+		if restore(); node.vouchCount > vouchCount {
+			node.recordBoot()
+		}
+	}
 }
 
 func (injector *faultInjector) scheduleRollback(id topology.NodeID, restore func()) {
@@ -288,7 +300,7 @@ func (injector *faultInjector) interruptRecovery() {
 		injector.isolateLatestWrites(leader, lagging, damaged, simulator.BackUpDisk(damaged))
 		return
 	}
-	moveBack := simulator.MoveToNewMachine(damaged)
+	moveBack := injector.moveNode(damaged)
 	simulator.Start(damaged)
 	injector.schedule(drawUniform(random, 0, 500*time.Millisecond), func() { injector.isolateLatestWrites(leader, lagging, damaged, moveBack) })
 }

@@ -48,6 +48,23 @@ func TestAssumptionVolumeRestoreAfterACut(t *testing.T) {
 	})
 }
 
+// The vouch lets node 0 serve on its new machine although node 1 has not heard of that run.
+func TestAssumptionRevertedMoveAfterAVouch(t *testing.T) {
+	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
+		scenario.Kill(1)
+		moveBack := scenario.MoveToNewMachine(0)
+		scenario.Start(0)
+		scenario.RunFor(time.Second)
+		err := scenario.Vouch(0, 0)
+		scenario.require(err == nil, "vouch error=%v", err)
+		grant := scenario.grantAtShard(0, 5)
+		scenario.Crash(2)
+		moveBack()
+		scenario.startNodes(initialVoters[:2])
+		scenario.requireNoLoss(0, grant)
+	})
+}
+
 func TestAssumptionVolumeRestoreBesideAWipedAndALaggingVoter(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		restoreOld, heal := scenario.BackUpDisk(0), scenario.Partition(initialVoters[2:])
