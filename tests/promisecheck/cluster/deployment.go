@@ -12,6 +12,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
+const otherMachineSuffix = ".other"
+
 // Site is the layout of one site of a Deployment. Every node is on a host of its own.
 type Site struct {
 	Name                   string
@@ -205,21 +207,37 @@ func (deployment *Deployment) StartWithOldConfig(node Node) error {
 	return deployment.startWithConfig(node, "old.toml")
 }
 
+// MoveNode gives a stopped node a new host and an empty disk.
+func (deployment *Deployment) MoveNode(node Node) error {
+	return errors.Join(deployment.SwapMachine(node), deployment.EditConfig("node", "replace", node.Name, deployment.allocateHost()))
+}
+
+// StartFormerMachine starts the machine that MoveNode has left, beside its successor, with the file that BackUpConfig has saved.
+// It runs until Close.
+func (deployment *Deployment) StartFormerMachine(node Node) error {
+	return deployment.startServer(node.Name+otherMachineSuffix, Node{Name: node.Name, DataDirectory: node.getBackupPath()}, "old.toml")
+}
+
 func (deployment *Deployment) startWithConfig(node Node, configName string) error {
-	if deployment.processes[node.Name] != nil {
+	return deployment.startServer(node.Name, node, configName)
+}
+
+// startServer uses machineName for the process, its watermark and its log.
+func (deployment *Deployment) startServer(machineName string, node Node, configName string) error {
+	if deployment.processes[machineName] != nil {
 		return fmt.Errorf("node=%s is already running", node.Name)
 	}
 	arguments := []string{"serve", "--config", deployment.getPath(configName), "--node", node.Name, "--data-dir", node.DataDirectory}
-	watermarkDirectory := deployment.getPath("watermarks", node.Name)
+	watermarkDirectory := deployment.getPath("watermarks", machineName)
 	if err := errors.Join(os.MkdirAll(watermarkDirectory, 0o700), os.MkdirAll(node.DataDirectory, 0o700)); err != nil {
 		return err
 	}
 	if deployment.hasWatermarkFlag {
 		arguments = append(arguments, "--watermark-dir", watermarkDirectory)
 	}
-	child, err := startProcess(deployment.getPath("logs", node.Name+".log"), deployment.binary, arguments...)
+	child, err := startProcess(deployment.getPath("logs", machineName+".log"), deployment.binary, arguments...)
 	if err == nil {
-		deployment.processes[node.Name] = child
+		deployment.processes[machineName] = child
 	}
 	return err
 }
@@ -232,7 +250,7 @@ func (deployment *Deployment) ClearWatermark(node Node) error {
 // SwapMachine moves a stopped node between two machines, by exchanging its disk for its backup and its watermark for
 // the other machine's. That machine has no watermark at first, and an empty disk unless there is a backup.
 func (deployment *Deployment) SwapMachine(node Node) error {
-	current, other := deployment.getPath("watermarks", node.Name), deployment.getPath("watermarks", node.Name+".other")
+	current, other := deployment.getPath("watermarks", node.Name), deployment.getPath("watermarks", node.Name+otherMachineSuffix)
 	return errors.Join(os.MkdirAll(other, 0o700), os.MkdirAll(node.getBackupPath(), 0o700), swapDirectories(current, other), SwapDiskWithBackup(node))
 }
 

@@ -57,6 +57,25 @@ func restoreCluster(run *run) {
 	run.recoverAndSettle("", "--site", "fra,iad", "--from", backupDirectory)
 }
 
+// retireRegion follows "Retire a region" in the runbook. The former machines then return by mistake.
+func retireRegion(run *run) {
+	run.startLoadWithRemoteWrites()
+	run.requireSuccess(run.deployment.BackUpConfig())
+	formerEndpoints := run.listEndpoints(initialVoters...)
+	for _, name := range initialVoters {
+		run.stopNodes(name)
+		run.applyToNodes("move", run.deployment.MoveNode, stopped, []string{name})
+		run.startNodes(name)
+		run.waitUntilReady()
+		run.waitForNodes([]string{name}, func(string) error { return run.deployment.RunAdminCommand(run.getNode(name), "cluster", "status") })
+		run.restartClient()
+	}
+	run.applyToNodes("start the former machine of", run.deployment.StartFormerMachine, running, initialVoters)
+	// The read-back must find any of these that is granted.
+	run.attemptGrantsAt(formerEndpoints, probePool, 1, saleCycleDuration)
+	run.expectProgressFor(saleCycleDuration)
+}
+
 func (run *run) startLoadWithRemoteWrites() {
 	run.hasDisaster, run.hasRemoteWrites = true, true
 	run.startLoad()

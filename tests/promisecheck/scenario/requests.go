@@ -45,12 +45,16 @@ func (run *run) sendRequest(nodeName string, request record.Request) {
 
 // attemptGrants sends single attempts with new ids through each node for the duration, and counts those granted.
 func (run *run) attemptGrants(nodeNames []string, pool string, quantity int64, duration time.Duration) int64 {
-	run.logAction("attempt to buy %d of %s through %v", quantity, pool, nodeNames)
+	return run.attemptGrantsAt(run.listEndpoints(nodeNames...), pool, quantity, duration)
+}
+
+func (run *run) attemptGrantsAt(endpoints []traffic.Endpoint, pool string, quantity int64, duration time.Duration) int64 {
+	run.logAction("attempt to buy %d of %s through %v", quantity, pool, endpoints)
 	ctx, cancel := context.WithTimeout(run.ctx, duration)
 	defer cancel()
 	var attempts sync.WaitGroup
 	var grantedCount atomic.Int64
-	for endpoints := run.listEndpoints(nodeNames...); traffic.Sleep(ctx, 50*time.Millisecond) == nil; {
+	for traffic.Sleep(ctx, 50*time.Millisecond) == nil {
 		for _, endpoint := range endpoints {
 			attempts.Go(func() {
 				if run.client.SendOnce(ctx, traffic.Route{Endpoint: endpoint}, run.makeGrant(endpoint.Site, pool, quantity)).IsSuccess() {

@@ -67,6 +67,7 @@ var Catalog = []Scenario{
 	{Name: "site-lost", sites: twoSites, script: func(run *run) { loseMachines(run, initialVoters...) }},
 	{Name: "site-lost-after-cut", script: loseCutOffSite},
 	{Name: "cluster-restored", sites: twoSites, script: restoreCluster},
+	{Name: "region-retired", sites: twoSites, script: retireRegion},
 	{Name: "restart-with-dead-voter", IsShort: true, sites: twoSites, script: restartWithDeadVoter},
 	{Name: "partial-site-restart", sites: twoSites, script: restartSiteWithoutOneNode},
 	{Name: "dead-voter-returns", IsShort: true, sites: twoSites, script: startDeadVoterAfterCrash},
