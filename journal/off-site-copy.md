@@ -26,6 +26,8 @@ On 32 dedicated cores, with all nodes on one disk.
 | CPU per response, µs | 925, 916, 903 | 918, 926, 917 |
 
 The medians differ by under 1%, but single runs of either build differ by 25% in the p99. `docs/performance.md` has the waits and the catch-up.
+At 33,333 attempts/s the CPU was still equal, but the p99 was 9% higher in both pairs of runs that the host left nearly undisturbed. That is above the target of 5%, and within the spread of either build.
+The p99 during a catch-up was 1.0, 2.0 and 2.5 times the steady one, the last two while the host withheld CPU time. Neither was investigated.
 In the simulator, a 3-minute cut left 51 MB, which took 6.6 s, at a p99 of 7.0 ms against 7.2 ms during the cut.
 
 ## Mistakes

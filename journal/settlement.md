@@ -39,6 +39,12 @@ One run each, with 40 dev nodes in five sites on eight shared cores, 80 ms round
 | 1,130,000 | The same | 4.6 s | 10.5 s |
 | 5,130,000 | The same | 17.4 s | 10.4 s |
 
+`docs/performance.md` has later figures for a site of 40 nodes. A first attempt with 120 nodes on 32 cores did not finish its setup in 100 s, six times. On 80 nodes and four cores,
+creating the pools then took 350 s and the two commands 24 s, so the benchmark now destroys one cluster's site repeatedly.
+
+Its second loss showed that a recovered site gets no reserve: without a placement, the surplus stays at the origin until a buyer asks. Sharing it like a raise is one condition less in
+`ApplySettlement`, but moves rights of every pool during the settlement. That cost was not measured, so the fault is a known issue.
+
 ## Left out
 
 An open or close has no place in the file, because its stamp is unknown to the shop. An imported call's event gets a new id, so a consumer that had read the lost one sees both.
@@ -101,6 +107,7 @@ Also model-labelled. It added four disasters to the promise check, whose oracles
 | Before the settlement, a pool whose creation was lost had a complete status with a limit of 0 | It is incomplete |
 | The scan for lost claims skipped the mints of formats 1 to 5. If a site was lost before its first copy, a cancel could take the id of a raise that the file lacked | Such a mint is imported without its parameters |
 
+The failpoint `remote_replay_not_deferred` fails `site-lost-after-cut`: the file omits remotely durable grants, which the copies then lack.
 The check also showed a finished open that a new incarnation lacked until the settlement. That costs only a `423`, which is not saved, and stays.
 
 ## Former machines displaced their successors

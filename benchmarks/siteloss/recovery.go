@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -24,13 +25,13 @@ const (
 )
 
 var (
-	outcomeCount = flag.Int("outcomes", 130_000, "recovery: grants that the site's off-site copies have")
-	lostCount    = flag.Int("lost", 20_000, "recovery: grants that only the shop's records have")
+	outcomeCounts = flag.String("outcomes", "130000", "recovery: for each loss, the grants that the site's off-site copies then have, separated by commas")
+	lostCount     = flag.Int("lost", 20_000, "recovery: grants that only the shop's records have")
 )
 
 func (bed *testbed) makeOrder(index int) client.GrantRequest {
 	poolIndex := index
-	if index >= min(*poolCount, *outcomeCount) {
+	if index >= *poolCount {
 		poolIndex %= largePoolCount
 	}
 	return client.GrantRequest{ID: bed.clients[0].MakeID(fmt.Sprint("order-", index)), Pool: formatPoolName(poolIndex), Quantity: 1}
@@ -43,23 +44,15 @@ func (bed *testbed) sendOrders(ctx context.Context, firstIndex, count int) error
 	})
 }
 
-func (bed *testbed) measureRecovery(ctx context.Context) error {
-	callsPath := filepath.Join(bed.directory, "calls.jsonl")
-	fmt.Printf("pools=%d outcomes=%d lost=%d", *poolCount, *outcomeCount, *lostCount)
+type timedStep struct {
+	name string
+	run  func() error
+}
+
+func runTimedSteps(title string, steps ...timedStep) error {
+	fmt.Print(title)
 	defer fmt.Println()
-	for _, step := range []struct {
-		name string
-		run  func() error
-	}{
-		{"create", func() error { return bed.createPools(ctx, getPoolLimit) }},
-		{"raise", func() error { return bed.sendRaises(ctx) }},
-		{"sell", func() error { return bed.sendOrders(ctx, 0, *outcomeCount) }},
-		{"copy", func() error { _, err := bed.waitForCopies(ctx, 0); return err }},
-		{"destroy", func() error { return bed.destroySite(ctx, callsPath) }},
-		{"recover", func() error { return bed.runCommand(ctx, "recover", "--site", bed.clients[0].GetSite()) }},
-		{"settle", func() error { return bed.runCommand(ctx, "settle", "--calls", callsPath) }},
-		{"audit", func() error { return bed.auditPools(ctx) }},
-	} {
+	for _, step := range steps {
 		startedAt := time.Now()
 		if err := step.run(); err != nil {
 			return fmt.Errorf("step=%s: %w", step.name, err)
@@ -67,6 +60,29 @@ func (bed *testbed) measureRecovery(ctx context.Context) error {
 		fmt.Printf(" %s_s=%.1f", step.name, time.Since(startedAt).Seconds())
 	}
 	return nil
+}
+
+// measureRecovery destroys one site repeatedly, because creating the pools takes far longer than a recovery.
+func (bed *testbed) measureRecovery(ctx context.Context) error {
+	var counts []int
+	if err := json.Unmarshal([]byte("["+*outcomeCounts+"]"), &counts); err != nil {
+		return fmt.Errorf("-outcomes=%q: %w", *outcomeCounts, err)
+	}
+	err := runTimedSteps(fmt.Sprint("pools=", *poolCount),
+		timedStep{"create", func() error { return bed.createPools(ctx, getPoolLimit) }}, timedStep{"raise", func() error { return bed.sendRaises(ctx) }})
+	callsPath, soldCount := filepath.Join(bed.directory, "calls.jsonl"), 0
+	for index := 0; index < len(counts) && err == nil; index++ {
+		outcomeCount := max(counts[index], soldCount+largePoolCount) // Each large pool then has rights in the site.
+		err = runTimedSteps(fmt.Sprintf("outcomes=%d lost=%d", outcomeCount, *lostCount),
+			timedStep{"sell", func() error { return bed.sendOrders(ctx, soldCount, outcomeCount-soldCount) }},
+			timedStep{"copy", func() error { _, err := bed.waitForCopies(ctx, 0); return err }},
+			timedStep{"destroy", func() error { return bed.destroySite(ctx, outcomeCount, callsPath) }},
+			timedStep{"recover", func() error { return bed.runCommand(ctx, "recover", "--site", bed.clients[0].GetSite()) }},
+			timedStep{"settle", func() error { return bed.runCommand(ctx, "settle", "--calls", callsPath) }},
+			timedStep{"audit", func() error { return bed.auditPools(ctx, int64(outcomeCount+*lostCount)) }})
+		soldCount = outcomeCount + *lostCount
+	}
+	return err
 }
 
 func getPoolLimit(index int) int64 {
@@ -84,13 +100,13 @@ func (bed *testbed) sendRaises(ctx context.Context) error {
 }
 
 // destroySite sells behind a cut, saves those calls, and restarts the site's nodes on empty disks.
-func (bed *testbed) destroySite(ctx context.Context, callsPath string) error {
+func (bed *testbed) destroySite(ctx context.Context, outcomeCount int, callsPath string) error {
 	var lines []byte
 	for index := range *lostCount {
-		order := bed.makeOrder(*outcomeCount + index)
+		order := bed.makeOrder(outcomeCount + index)
 		lines = fmt.Appendf(lines, `{"op":"grant","id":%q,"pool":%q,"quantity":1}`+"\n", order.ID, order.Pool)
 	}
-	err := errors.Join(os.WriteFile(callsPath, lines, 0o600), bed.cutOffSite(0), bed.sendOrders(ctx, *outcomeCount, *lostCount))
+	err := errors.Join(os.WriteFile(callsPath, lines, 0o600), bed.cutOffSite(0), bed.sendOrders(ctx, outcomeCount, *lostCount))
 	for _, apply := range []func(string) error{bed.KillNode, bed.WipeNode, bed.StartNode} {
 		for _, node := range bed.GetLayout().Sites[0].Nodes {
 			err = errors.Join(err, apply(node.Name))
@@ -111,7 +127,7 @@ func (bed *testbed) runCommand(ctx context.Context, arguments ...string) error {
 	return nil
 }
 
-func (bed *testbed) auditPools(ctx context.Context) error {
+func (bed *testbed) auditPools(ctx context.Context, expected int64) error {
 	list, err := bed.clients[1].AuditPools(ctx, "")
 	if err != nil {
 		return err
@@ -122,7 +138,7 @@ func (bed *testbed) auditPools(ctx context.Context) error {
 			return fmt.Errorf("audit=%+v, expected a balanced pool without a quarantine", audit)
 		}
 	}
-	if expected := int64(*outcomeCount + *lostCount); allocated != expected || len(list.Audits) != *poolCount {
+	if allocated != expected || len(list.Audits) != *poolCount {
 		return fmt.Errorf("pools=%d have allocated=%d, expected %d and %d", len(list.Audits), allocated, *poolCount, expected)
 	}
 	return nil
