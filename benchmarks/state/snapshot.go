@@ -11,7 +11,7 @@ import (
 	"github.com/escrowd/escrowd/client"
 )
 
-// measureRebuild times an empty node from its start until it leads again.
+// measureRebuild times an empty node from its start until it is ready, which requires all its voters to have caught up.
 func (site *site) measureRebuild(ctx context.Context) error {
 	node := site.getNode(0)
 	if err := errors.Join(site.createState(ctx), site.cluster.KillNode(node.Name), site.cluster.WipeNode(node.Name), sleepFor(ctx, time.Second)); err != nil {
@@ -19,7 +19,7 @@ func (site *site) measureRebuild(ctx context.Context) error {
 	}
 	startedAt := time.Now()
 	result, err := site.runUnderLoad(ctx, func(ctx context.Context) error {
-		return errors.Join(site.cluster.StartNode(node.Name), site.waitUntilRecovered(ctx))
+		return errors.Join(site.cluster.StartNode(node.Name), site.cluster.WaitUntilReady(ctx))
 	})
 	seconds := time.Since(startedAt).Seconds()
 	byteCount, sizeErr := sumRecordLogSizes(node.DataDirectory)

@@ -29,7 +29,6 @@ type Table struct {
 	rows    *btree.BTreeG[storedRow]
 	rankRow RankFunc
 	indexes [MaxIndexCount]Index
-	writes  writeCache
 }
 
 // New returns an empty table.
@@ -69,7 +68,6 @@ func Load(rankRow RankFunc, putRows func(put func(key, value []byte))) *Table {
 
 // Clone returns a copy-on-write copy, which another goroutine may use.
 func (table *Table) Clone() *Table {
-	table.applyPuts()
 	clone := &Table{rows: table.rows.Copy(), rankRow: table.rankRow}
 	for id, index := range table.indexes {
 		clone.indexes[id] = index.Clone()
@@ -79,25 +77,22 @@ func (table *Table) Clone() *Table {
 
 // Get returns the value of key.
 func (table *Table) Get(key string) (value string, found bool) {
-	table.applyPutOf(key)
 	row, found := table.rows.Get(makeRow(key, len(key)))
 	return row.getValue(), found
 }
 
 // CountRows returns the number of rows.
-func (table *Table) CountRows() int {
-	table.applyPuts()
-	return table.rows.Len()
-}
+func (table *Table) CountRows() int { return table.rows.Len() }
 
 // GetKeyAt returns the key that rowOffset other keys precede.
 func (table *Table) GetKeyAt(rowOffset int) (key string, found bool) {
-	table.applyPuts()
 	row, found := table.rows.GetAt(rowOffset)
 	return row.getKey(), found
 }
 
-func (table *Table) putRow(row storedRow) {
+// Put copies a row into the table.
+func (table *Table) Put(key, value []byte) {
+	row := makeRow(string(key)+string(value), len(key))
 	ranks := table.rankRow(row.getKey(), row.getValue())
 	row.isIndexed = ranks != Ranks{}
 	previous, _ := table.rows.Set(row)
@@ -106,7 +101,6 @@ func (table *Table) putRow(row storedRow) {
 
 // Delete removes the row of key, if there is one.
 func (table *Table) Delete(key string) {
-	table.applyPutOf(key)
 	if previous, found := table.rows.Delete(makeRow(key, len(key))); found {
 		table.updateIndexes(key, table.getRanks(previous), Ranks{})
 	}
@@ -136,14 +130,9 @@ func (table *Table) updateIndexes(key string, previous, current Ranks) {
 // RangeRows yields the rows whose keys are at least start, in key order. The table must not change meanwhile.
 func (table *Table) RangeRows(start string) iter.Seq2[string, string] {
 	return func(yield func(key, value string) bool) {
-		table.applyPuts()
 		table.rows.Ascend(makeRow(start, len(start)), func(row storedRow) bool { return yield(row.getKey(), row.getValue()) })
 	}
 }
 
-// GetIndex returns the index that element id of Ranks defines. It is valid until the next Put, and the caller may modify
-// only a clone of it.
-func (table *Table) GetIndex(id int) Index {
-	table.applyPuts()
-	return table.indexes[id]
-}
+// GetIndex returns the index that element id of Ranks defines. The caller may modify only a clone of it.
+func (table *Table) GetIndex(id int) Index { return table.indexes[id] }

@@ -41,16 +41,6 @@ func reloadTable(table *Table, firstRow int) *Table {
 }
 
 func (modeled modeledTable) checkContents(t *rapid.T) {
-	switch rapid.IntRange(0, 2).Draw(t, "firstRead") { // Each must see the cached puts.
-	case 0:
-		if count := modeled.table.CountRows(); count != len(modeled.expected) {
-			t.Fatalf("rowCount=%d, expected %d", count, len(modeled.expected))
-		}
-	case 1:
-		if count := modeled.table.GetIndex(1).CountEntries(); count != modeled.table.Clone().GetIndex(1).CountEntries() {
-			t.Fatalf("entryCount=%d differs from that of a clone", count)
-		}
-	}
 	if actual := maps.Collect(modeled.table.RangeRows("")); !maps.Equal(actual, modeled.expected) {
 		t.Fatalf("rows=%q, expected %q", actual, modeled.expected)
 	}
