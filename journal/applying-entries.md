@@ -16,9 +16,19 @@ The loop's CPU per decision, over three nodes, from `perf record` (*busy*). Each
 | None | 6.6 | |
 | A goroutine inserts each 4,096 queued index entries; an id and its refusal marker have adjacent hashes; a flat table indexes each uncommitted batch | 5.0 | Followers' inserts, 12%; the second miss of a lookup; `map` lookups, 6% |
 | One probe of the index serves both keys | 5.3 | A hash and a probe, under 3%, which the noise hid |
-| Repeated puts of a row are coalesced | 5.0 | 4% |
+| Repeated puts of a row are coalesced. **Removed**, see below | 5.0 | 4% |
 
 Every use of the index waits for that goroutine, so results stay deterministic. A leader's lookups keep its queue short, so it still inserts on the loop.
+
+**On the quiet machine, batches only returned to the previous release's rate.** Thousands a second, alternating, of 3 s each:
+
+| `ac715e8` | All of the above | Without the goroutine | Without coalescing |
+| --- | --- | --- | --- |
+| 460, 445, 487 | 466, 429, 519 | 439, 485 | 496, 445 |
+
+**Wrong guess: the loop's share of a profile predicts the rate.** The first table started from a tree whose new features had made a decision dearer: in one pair of profiles, `ac715e8` takes 4.7 µs on the
+loop and 7.0 in all, and this tree 4.3 and 7.5. The goroutine moves 0.7 µs off the loop, and saves no CPU, so a one-core node gains nothing from it. The cache of
+repeated puts missed the processor's cache as often as the tree had. It is in the commit "Decide comparisons of holds inline", and was then removed.
 
 What remains is flat: the lookup's one miss has 6% of the loop, the leader's inserts 8%, and copies of the entry 9% in nine places.
 
@@ -37,7 +47,7 @@ among a million rows (two runs):
 
 **Wrong guess: the misses are those of the keys' strings.** An inline hash moved them into the nodes, and halved the speed for a shop's ascending order numbers.
 It is in the commit "Compare rows by an inline sort key". Only locality helped. The first key with a deadline gained little, because all holds of one loop iteration share a
-millisecond, and because the cache of repeated puts delayed theirs until they were cold. That cache now admits a key at its second put.
+millisecond, and because the cache of repeated puts delayed theirs until they were cold.
 
 Rows of earlier formats keep their keys. **Cost:** 7 bytes per key, and an extension deletes a row besides adding one. An id that is reused after its pool's deletion can
 have two rows until the first is due.
@@ -45,10 +55,22 @@ have two rows until the first is due.
 An expiry also read its record twice, in the probe of the page cache and then for its value, which was 10% of the CPU. The store now keeps the last 64 ranges that it
 probed, 256 KiB per shard that it leads. Expiries follow the log, so most need no system call.
 
-A hold that expires is two records, a row that is added and removed, and an expiry entry on each replica, against one record. **Not built:** serving the expiry queue from
+| CPU of a hold that expires; over that of a grant, with `GOMAXPROCS=1` | `ac715e8` | With the new key and the ranges |
+| --- | --- | --- |
+| Quiet machine, µs | 42.8, 38.4, 40.9; 4.7, 3.7, 4.3 | 33.8, 38.0, 32.8; 3.3, 3.9, 4.1 |
+| *Busy*, three alternating runs | 38.6, 40.9, 39.6; 4.0, 4.7, 4.9 | 29.8, 31.6, 28.4; 3.4, 3.3, 2.9 |
+
+The target of 2.5 is missed. A hold that expires is two records, a row that is added and removed, and an expiry entry on each replica, against one record. **Not built:** serving the expiry queue from
 the ordered rows, which would remove the expiry index and 7% more.
 
 ## Loading rows
 
 A snapshot or a checkpoint built its table by `Put`, whose inserts into the expiry index were in random order: 1.6 s for 500,000 holds (*busy*). `rowtable.Load` appends the
 rows, and then sorts and appends each index.
+
+| Outage of shards whose only follower lacks 1.5 million holds, s | `ac715e8` | Now |
+| --- | --- | --- |
+| Quiet machine | 2.84, 3.15, 2.52 | 2.59, 2.60, 2.19 |
+| *Busy*, three alternating runs | 5.7, 6.7, 5.5 | 4.0, 4.4, 4.2 |
+
+The deadline in the key and the larger urgent chunks share that gain. The 12 s that prompted this work were on a slower machine.

@@ -33,7 +33,11 @@ Three alternating runs, of 3 s for `light-load` and 2 s for 256 callers:
 | CPU per response, µs | 1,594, 1,561, 1,631 | 1,398, 1,370, 1,468 | 540, 549, 557 |
 | 256 callers, thousands/s | 85, 93, 82 | 99, 102, 94 | |
 
-The bare job's requests go directly to their leader, while `light-load` has hashed ids. One-core nodes and idle CPU were not measured.
+The bare job's requests go directly to their leader, while `light-load` has hashed ids.
+
+With `GOMAXPROCS=1`, in three alternating runs of 4 s on six cores under heavy other load, `light-load` had a p50 of 6.9, 5.0 and 5.0 ms before, and 5.2, 3.7 and 3.6 with the copy.
+The p99 was 20, 23 and 15 against 33, 16 and 14, and the CPU 841, 818 and 894 µs against 779, 834 and 861. Shorter flushes are more frequent, so a response wrote 21 to 26 KB instead of
+14 to 18. Slow disks were only simulated, and idle CPU was not measured.
 
 Its tests simulate a power loss before and after every sync of a direct file, and then damage each file in turn. They caught all four mutants.
 
