@@ -73,4 +73,4 @@ rows, and then sorts and appends each index.
 | Quiet machine | 2.84, 3.15, 2.52 | 2.59, 2.60, 2.19 |
 | *Busy*, three alternating runs | 5.7, 6.7, 5.5 | 4.0, 4.4, 4.2 |
 
-The deadline in the key and the larger urgent chunks share that gain. The 12 s that prompted this work were on a slower machine.
+That gain was not split among the changes. The 12 s that prompted this work were on a slower machine.
