@@ -24,6 +24,8 @@ import (
 	"time"
 	"unicode"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
@@ -72,6 +74,7 @@ type Client struct {
 	httpFallback    atomic.Pointer[httpTarget]
 	// eventRetries has no limit, because a retried long poll would keep its slot for up to a minute.
 	httpRetries, eventRetries *retryQueue
+	probes                    singleflight.Group
 
 	// lifetime ends at Close.
 	lifetime    context.Context

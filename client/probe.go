@@ -30,12 +30,19 @@ func (client *Client) startProbes(ctx context.Context, baseURL string, waitTime 
 			case <-ctx.Done():
 				return
 			}
-			if err := client.probeNode(ctx, baseURL, doubleUpTo(minProbeTimeout, maxCallTimeout, attemptCount)); errors.Is(err, context.DeadlineExceeded) && !hasEnded(ctx) {
+			if err := client.shareProbe(baseURL, doubleUpTo(minProbeTimeout, maxCallTimeout, attemptCount)); errors.Is(err, context.DeadlineExceeded) && !hasEnded(ctx) {
 				cancelAttempt()
 			}
 		}
 	}()
 	return stop
+}
+
+// shareProbe joins the probe in progress, which outlasts its callers. One for each call would need a connection, and close
+// it when the call ends. Their TLS handshakes would then slow the calls further.
+func (client *Client) shareProbe(baseURL string, timeout time.Duration) error {
+	_, err, _ := client.probes.Do(baseURL+" "+timeout.String(), func() (any, error) { return nil, client.probeNode(client.lifetime, baseURL, timeout) })
+	return err
 }
 
 // probeNode accepts a response of any status. timeout applies to each round trip, of which a new connection needs three.

@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -85,4 +86,34 @@ func TestSlowPoolCallStaysAtAResponsiveNode(t *testing.T) {
 	if _, err := connected.GetPool(makeContext(t), "show"); err != nil || isAbandoned.Load() {
 		t.Errorf("got err=%v and isAbandoned=%t, expected the first attempt to succeed", err, isAbandoned.Load())
 	}
+}
+
+func TestSlowCallsShareTheirProbes(t *testing.T) {
+	t.Parallel()
+	const callCount, maxProbeCount = 40, 5
+	var probeCount atomic.Int64
+	probed := make(chan struct{})
+	connected := connectThroughRelays(t, func(request *http.Request) {
+		if request.Method == http.MethodHead {
+			if probeCount.Add(1) == 1 {
+				time.AfterFunc(200*time.Millisecond, func() { close(probed) })
+			}
+		} else if !strings.HasPrefix(request.URL.Path, "/v1/pools") {
+			return
+		}
+		<-probed
+	})
+	var calls sync.WaitGroup
+	for range callCount {
+		calls.Go(func() {
+			if _, err := connected.GetPool(makeContext(t), "show"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	<-probed
+	if count := probeCount.Load(); count > maxProbeCount {
+		t.Errorf("callCount=%d calls had probeCount=%d in progress, expected at most %d", callCount, count, maxProbeCount)
+	}
+	calls.Wait()
 }

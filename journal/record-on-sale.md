@@ -27,7 +27,16 @@ Of the burst's 30.0 million attempts, the ideal counter grants 9.5 million, and 
 | The checker kept every status | Rounding to 50 ms merges few with 130,000 pools | It keeps an even sample of a million, with exact times |
 | The merge sorted every pool again for each part | | It sorts once. 48 synthetic records of the burst take 270 MB, 41 s and 7 GB |
 
-These changes were not measured one by one.
+These changes were not measured one by one. Two of them had faults of their own: idle goroutines never ended, so each stall lengthened the next garbage
+collection, and a run whose reads were still queued at its timeout never stopped. That, and not the convoy, may be why those three runs never finished.
+
+## Creating 130,000 pools over TLS
+
+The rehearsal on loopback created 85 to 140 pools a second on two busy cores, and the client used six to nine times a node's CPU, half of it in TLS handshakes.
+The first guess was that 200 calls queued for a client's 96 connections and timed out. With 64 calls per client nothing changed.
+
+Each call that lasts beyond the probe interval probed its node by itself. A probe needs a connection, and closed it when its call ended first. The handshakes
+slowed every call, so more of them probed. Calls now share one probe per node, which outlasts them. The same cores then created 1,070 pools a second.
 
 ## The simulator
 
@@ -42,7 +51,12 @@ The first three rows scale the workload down. The others take every 40th or 100t
 | Every 40th, one of them hot; 3; computed | 8.9 | 189 | 171 | 99.30 | 2.3 |
 | Every 100th, none hot; 3; computed | 8.1 | 162 | 195 | 99.95 | 3.7 |
 
-The ordinary p99 is near a step: 0.1 to 1% of those attempts wait for another site, and a run with five shows had 42. The sales of 99.30% are unexplained.
+The ordinary p99 is near a step: 0.1 to 1% of those attempts wait for another site, and a run with five shows had 42.
+
+**The hot show misses the sales target, in its add-ons.** Alone on 40 shards per site, it sold 99.7% of the ideal counter's seats, but 58% of its add-ons. The counter sells out
+in 54 ms. A cart needs the add-on's rights from another site and then from another broker, and meanwhile later single requests take its section's seats: the p50 of carts with
+seats is 135 ms, and that of single requests 51. A cart's claim becomes exclusive only after an epoch. Making it exclusive at once while its other pools have plenty is untried.
+That run also visited 26 million waiters for 329,000 requests, since each advance of a pool scans all of its own.
 
 ## Where the work is
 
