@@ -46,7 +46,7 @@ When one of four nodes was killed at 75% load, the next three seconds had 13, 21
 
 ## Result
 
-[The figures](../docs/performance.md#overload-with-many-connections) reach 85% goodput in 15 of 18 runs. **The longest wait of 1.5 s in a failover was missed** in five of six runs.
+[The figures](../docs/performance.md#overload-with-many-connections) reach 85% goodput in 15 of 18 runs. **The longest wait of 1.5 s in a failover was missed** in five of the first six runs: a kill had 2.6, 3.0 and 1.0 s, and a pause 6.0, 5.6 and 5.0.
 All failed tries but 256 were dials. The probable cause: the election delays responses, each new call therefore dials, and a handshake queues for longer than the timeout
 while open connections become free again. One earlier pair, with one handshake per pass and a TLS backlog of 256, had 1.6 s for the kill and 2.3 s for the pause, at a lower capacity.
 Two per pass and 1,024 were meant to improve that, and may have worsened it. The two settings have not been run alternately.
@@ -62,7 +62,23 @@ One surge of 36 s over plain HTTP kept 118%. With holds, confirms and reads, one
 | Refusals' p99, ms | 8.0, 8.1, 8.4 | 10.4, 9.0, 9.9 |
 | CPU per response, µs | 932, 900, 916 | 915, 915, 933 |
 
-**Open:** the p99 is 5% higher. The difference is in the seconds 12 to 14, which hold the worst second of both builds, and its cause was not found.
+**Open:** the median p99 is 5% higher, and the ranges just overlap. The difference is in the seconds 12 to 14, which hold the worst second of both builds, and its cause was not found.
+It is not the queue's own work: `BenchmarkAdmitWithoutOverload` takes 14 to 18 ns per request. The pacing of plain connections, which that commit added too, has not been timed alone.
+
+## Closing connections sooner
+
+A dial that is dropped from a full backlog costs its caller a whole timeout, so the guess was that a long backlog and a prompt close would bound the waits of a failover.
+**It was wrong, and the listener is unchanged.** Each cell has three audited runs over TLS, with three benchmarks at once on separate cores. The capacity varied from 22,000 to 57,000/s between them, and was lower in most runs of the last two rows.
+
+| Handshakes per pass; backlog; when a waiting connection is closed | Longest wait of a kill, s | Of a pause, s | Goodput at ten times the capacity, % |
+| --- | --- | --- | --- |
+| 2; 1,024, or 256 while the queue stands; at 250 ms once it has stood for 1 s, 8 per handshake (built) | 5.1, 5.4, 5.2 | 5.1, 5.1, 5.1 | 84 to 126, in an earlier series |
+| 1; 4,096; at 100 ms, 64 per handshake | 7.2, 6.7, 7.0 | 5.2, 5.1, 5.0 | 4, 7, 12 |
+| 2; 4,096; at 400 ms, 32 per handshake | 6.2, 1.6, 2.9 | 5.0, 5.3, 1.6 | 34, 51, 45 |
+
+The probable reason is that a SYN which the kernel drops is free, and silences its caller for a second, while a close costs CPU time and brings the caller back after 50 ms.
+With one of five nodes down, 80% load is all that the others can do. A handshake costs four grants, so opening a connection for each delayed call delays more calls, and refusing one repeats it.
+A pause also spends 1 s of the 1.5 on the try that reached the paused node. Callers that wait for an open connection instead of dialing avoid both, as the Go client and the proxy do.
 
 ## Limits
 

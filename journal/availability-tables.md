@@ -75,16 +75,28 @@ Each poll of a shard committed an empty entry, to prove that its leader was curr
 **Wrong guess: the commits were most of the CPU time.** On 40 nodes and four busy cores, polling took 0.52 cores and 1,800 messages/s with them, and 0.46 and 1,300 without (one run each).
 The rest is about 350 µs of wake-ups per message, and the nodes' polls were 800 of those messages.
 
+**They were the cause of the buyers' p99, though.** These are alternating runs of `benchmarks/reads -nodes 40 -rate 9000` on 32 cores and one disk, before and after all three changes.
+The host withheld 304 and 206 CPU-seconds in the first pair, in which the old build never loaded its tables.
+
+| 200 nodes | Before | After |
+| --- | --- | --- |
+| Grant p99 without reads, ms | 11.5, 6.8, 6.2 | 7.5, 6.2, 6.8 |
+| Grant p99 beside reads, ms | stalled, 34.6, 48.1 | 7.1, 6.1, 6.7 |
+| Cores for polling | stalled, 4.1, 4.5 | 1.5, 1.2, 1.6 |
+| Peer messages/s for polling | stalled; 9,100; 8,600 | 4,200; 3,800; 4,200 |
+
 ## Cold loads
 
 Five aggregators on four busy cores loaded 130,000 pools. Nearly all of the time went to allocation: a part had 128 bytes with pointers, each new one copied its row's others, and pages grew by `append`.
-Parts now have 64 bytes and no pointers, in chunks, and a sum is found by a hash and added without copies.
+A rate that decays is now sent every second, and not twice. Parts now have 64 bytes and no pointers, in chunks, and a sum is found by a hash and added without copies.
 
 | One run each | Before | After |
 | --- | --- | --- |
 | CPU-seconds of the load | 16 | 9 |
 | Failed reads, of the 360 in the first 6 s | 195 | 5 |
 | Grant p99 in the first 3 s; in the next 3 s, ms | 561; 100 | 399; 11 |
+
+Three later runs, with more load on the machine, failed 16, 9 and 75. A third of the remaining time is the garbage collector's.
 
 Reading single pools from all shards while the table loads was rejected. For a crowd, it is the old design's overload, at the worst time.
 

@@ -84,7 +84,6 @@ func runBenchmark(ctx context.Context) (err error) {
 		{"few reads", load.nodes, lowRate, load.readStatus},
 		{"reads", load.nodes, *readRate, load.readStatus},
 		{"cold proxy", []string{proxyAddress}, *readRate / 100, load.readStatus},
-		{"proxy health", []string{proxyAddress}, *readRate / 2, load.checkHealth},
 		{"proxy", []string{proxyAddress}, *readRate / 2, load.readStatus},
 	} {
 		if err := load.runPhase(ctx, current); err != nil {

@@ -102,3 +102,11 @@ func TestModerateLoadNeverWaits(t *testing.T) {
 		}
 	})
 }
+
+// BenchmarkAdmitWithoutOverload includes the goroutine that starts each round, but not the system calls of its barrier.
+func BenchmarkAdmitWithoutOverload(b *testing.B) {
+	queue := NewQueue(func(Class) int { return math.MaxInt }, func() {})
+	for b.Loop() {
+		queue.Admit(ClassOrder)
+	}
+}
