@@ -59,3 +59,11 @@ An attempt that trusted a record without a watermark ended the stall, and lost t
 
 The sequences now vouch for such a shard, only if fewer than half of its witnesses remain without those that lost their watermarks, caught up on another directory and then got the latest one.
 `TestKnownBugRemedyStallsAfterAWitnessLostItsDiskOutOfContact` shows the vouch.
+
+## The remedy marks a lagging disk
+
+Of 900 random sequences of depth 4 on six layouts, two failed, and both reduce to `isolate-2,restore-1,RESTORE-SITE`. Only node 0 has the last commit. The latest directory of
+node 2 returns first, is short of the evidence, halts, and is therefore marked. Node 1 was marked before. When node 0 returns, one unmarked log is left.
+
+**Not fixed.** Node 2's disk matches its watermark, so a halt need not mark it. That changes rule 16, and needs `spec/restore.pml` to model directories that return one at a time.
+`TestKnownBugRemedyMarksALaggingDiskBesideAnOldOne` shows the stall.

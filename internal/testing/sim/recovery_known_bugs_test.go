@@ -256,6 +256,14 @@ func TestKnownBugRemedyAfterARestartLeavesTwoOldDisks(t *testing.T) {
 	})
 }
 
+// Node 1 was old before the disaster, and node 2 lagged. Its latest directory returns before that of node 0, halts, and so is marked too.
+func TestKnownBugRemedyMarksALaggingDiskBesideAnOldOne(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the disk of s0-2 is old", func(t *testing.T) {
+		checkDetectedDisaster(t, "3,3,3", "isolate-2,restore-1,RESTORE-SITE")
+	})
+}
+
 // journal/bug-necessary-stalls.md explains why the joint membership cannot end.
 func TestKnownBugReplacementWaitsForStoppedWitnesses(t *testing.T) {
 	expectScenarioFailure(t, "waiting for voters=[s0-2]", []int{7}, func(scenario *scenario) {
