@@ -58,6 +58,28 @@ in 54 ms. A cart needs the add-on's rights from another site and then from anoth
 seats is 135 ms, and that of single requests 51. A cart's claim becomes exclusive only after an epoch. Making it exclusive at once while its other pools have plenty is untried.
 That run also visited 26 million waiters for 329,000 requests, since each advance of a pool scans all of its own.
 
+## Real processes
+
+`record-burst-15` with its reads, through four Go clients per site, without TLS or faults, on an otherwise idle 32-core machine. Each node has two threads. The target's load per node is
+75,000 attempts/s. One run each, with waits in ms. The host withheld 143, 33, 13 and 23 CPU-seconds.
+
+| Attempts/s | Ordinary p50; p99 | With seats, p99 | `sold_out` p99 | Sales, % | Per response: CPU in µs; packets; fsyncs | Busiest node, cores | Generator's lag, p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 15,000 | 7.5; 45 | 180 | 168 | 99.99 | 744; 3.5; 1.02 | 1.2 | 5 |
+| 30,000 | 6.3; 59 | 178 | 166 | 99.95 | 466; 2.5; 0.70 | 1.4 | 10 |
+| 50,000 | 10.5; 203 | 247 | 266 | 100.11 | 300; 1.5; 0.39 | 1.5 | 150 |
+| 75,000 | Stopped before its report | 60 to 160 a second, then 350 to 1,400 once holds expired | | | | | |
+
+A node uses about a core at any of these rates, since its batches shrink to fill the time. The waits of ordinary attempts have two parts. Their p99 is 12 to 25 in the first seconds, from
+the commit path. It then rises to 70 to 90, as over 1% of them need another site: at 80%, a section of 150 has six seats in each site, and an order takes up to six.
+
+**The 30-minute part has no valid waits.** It ran without reads, on a machine with a load average of 230. At the target's 7,500 attempts/s on 15 nodes, each got a fifth of a core, and the run was stopped after
+13 minutes, 78 failures and 5.2 million attempts. The data directories then held 2.9 GB in all and up to 346 MB each, and a node had up to 263 MB resident. Restarted nodes led a shard again 3 to 5.5 s after they began to serve.
+One change of an off-site copy's holder copied a whole log of 60 MB again.
+
+With all 130,000 pools and reads, 15 nodes on two shared cores were overloaded and had 99 elections. An audit still took 21 s. The checker reported 54 violations. The three that were examined
+were holds that a read still showed as held over 2 s after their time.
+
 ## Where the work is
 
 A response of the last row costs 6.1 advances of a pool and 3.3 row writes. Between sites it costs 0.81 demands, 0.65 transfer messages, 0.47 lease requests,
@@ -71,7 +93,7 @@ The profile of a real node is flat, and mostly cache misses: 27% advances pools,
 | No prefetch in pools of under 320 units | 3.45 | The same |
 | No placement rounds in those pools | 3.54 | None seen without cuts |
 
-Saving the list of lease holders lazily would remove at most 8% of the row writes. It was not built.
+Saving the list of lease holders lazily would remove at most 8% of the row writes. It was not built. Nor was a delay of a few milliseconds for the packets between sites, which would let more pools share each.
 
 ## Questions that only separate machines can answer
 
