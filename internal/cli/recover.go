@@ -29,7 +29,7 @@ incarnation then inherits the longest record log of a surviving replica, an off-
 All units that the retired shards owned are quarantined, and their ids
 get "503 recovering", until "escrowd cluster settle". New ids that name the incarnation sell at once.
 
-It is safe to interrupt and to repeat. See docs/runbook.md#recover-and-settle.`
+It cannot be undone, but is safe to interrupt and to repeat. See docs/runbook.md#recover-and-settle.`
 	var siteNames []string
 	var options disaster.RecoverOptions
 	command.Flags().StringSliceVar(&siteNames, "site", nil, "recover every stopped shard of this `site`")
@@ -104,7 +104,7 @@ func recoverShards(command *cobra.Command, flags *remoteFlags, file *config.File
 		return fmt.Errorf("%w; it is safe to repeat the command", err)
 	}
 	if slices.ContainsFunc(results, func(result disaster.ShardResult) bool { return result.NeedsSettlement }) {
-		defer command.PrintErrln("Next, export the shop's calls from a minute before the earliest KNOWN UNTIL, and run `escrowd cluster settle --calls FILE --dry-run`.")
+		defer command.PrintErrln("Next, export the shop's calls from a minute before the earliest KNOWN UNTIL or restored snapshot, and run `escrowd cluster settle --calls FILE --dry-run`.")
 	}
 	return (&remote{command: command, isJSON: flags.isJSON}).printResult(results, makeRecoveryTable(results))
 }

@@ -21,7 +21,8 @@ that no grant then holds go on sale again. With --assume-sold they are granted t
 
 RISK: a settlement can oversell unless two statements are true, which no node can verify:
   1. No retired machine acknowledges anything more.
-  2. FILE has every grant, confirm, extension and decrease that was acknowledged after KNOWN UNTIL.
+  2. FILE has every grant, confirm, extension, amendment and decrease that was acknowledged after KNOWN UNTIL,
+     or after the snapshot if disks were rolled back.
 
 Nothing changes if a line is malformed or contradicts the records, if a pool has a negative surplus, or while a node runs
 without the recovery. It is safe to interrupt, and to repeat with the same file. See docs/runbook.md#recover-and-settle.`
