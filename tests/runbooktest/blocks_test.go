@@ -8,14 +8,11 @@ import (
 	"log"
 	"os"
 	"regexp"
-	"slices"
 	"sync"
 	"testing"
 )
 
 var (
-	// exemptBlocks are not run, because they list benchmarks.
-	exemptBlocks          = []string{"Links between sites"}
 	headingOrBlockPattern = regexp.MustCompile("(?m)^#+ (.+)$|^ *```sh\n((?s:.*?))^ *```")
 	// blocks maps a heading to its first shell block, and "HEADING 2" to its second.
 	blocks         = map[string]string{}
@@ -50,7 +47,7 @@ func TestMain(m *testing.M) {
 		os.Exit(exitCode)
 	}
 	for name := range blocks {
-		if _, isExecuted := executedBlocks.Load(name); !isExecuted && !slices.Contains(exemptBlocks, name) {
+		if _, isExecuted := executedBlocks.Load(name); !isExecuted {
 			log.Fatalf("no test runs block=%q", name)
 		}
 	}
