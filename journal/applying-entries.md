@@ -30,6 +30,12 @@ Every use of the index waits for that goroutine, so results stay deterministic. 
 loop and 7.0 in all, and this tree 4.3 and 7.5. The goroutine moves 0.7 µs off the loop, and saves no CPU, so a one-core node gains nothing from it. The cache of
 repeated puts missed the processor's cache as often as the tree had. It is in the commit "Decide comparisons of holds inline", and was then removed.
 
+A second series had 459, 523 and 413 for `ac715e8`, and 484, 473 and 443 for the final tree. Ending an iteration after 700 requests, so that acknowledgements wait less, gave 489, 506 and 445;
+after 1,500 it gave 499, 456 and 462. That is within the noise, and was not kept.
+
+**The roofline.** At 4.3 µs on three loops, the limit is 700,000 a second, which is 11 times Valkey's 64,000. Closed-loop callers leave the loops partly idle. The target of 12 times therefore needs
+more than one loop per node, or followers that apply entries off it.
+
 What remains is flat: the lookup's one miss has 6% of the loop, the leader's inserts 8%, and copies of the entry 9% in nine places.
 
 ## Holds
@@ -74,3 +80,9 @@ rows, and then sorts and appends each index.
 | *Busy*, three alternating runs | 5.7, 6.7, 5.5 | 4.0, 4.4, 4.2 |
 
 That gain was not split among the changes. The 12 s that prompted this work were on a slower machine.
+
+## Rebuilding an empty node
+
+On the quiet machine, `ac715e8` copied 140, 136 and 124 MB/s, and this tree 228, 191 and 185, including the node's start. **Wrong guess: the pauses between chunks are the limit.** Without them
+it was 226, 207 and 208, so they stay. Each shard has one chunk in flight, which the follower verifies and indexes on its loop before it asks for the next. That this is the limit is
+inferred, and a window of chunks was not tried. The target is 270 MB/s, five times the 54 that two-core nodes had on a slower machine.

@@ -36,3 +36,5 @@ A creation waits for the other sites, so 90 concurrent calls made 300 pools a se
 | **Double the clients while the mean latency stays under 1.3 times its lowest** | Chosen. It also serves placements and schedules |
 
 An added client ends at its first failure, as when a node refuses its connections, and the first client repeats its calls.
+
+With 15 nodes on 32 cores, 130,000 pools took 27.8, 27.2 and 27.1 s. A timeout of the series ended those runs during their final checks. On six busy cores, 20,000 pools took 12.9 s.
