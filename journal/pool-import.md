@@ -37,4 +37,4 @@ A creation waits for the other sites, so 90 concurrent calls made 300 pools a se
 
 An added client ends at its first failure, as when a node refuses its connections, and the first client repeats its calls.
 
-With 15 nodes on 32 cores, 130,000 pools took 27.8, 27.2 and 27.1 s. A timeout of the series ended those runs during their final checks. On six busy cores, 20,000 pools took 12.9 s.
+With 15 nodes on 32 cores, 130,000 pools took 27.8, 27.2 and 27.1 s. A timeout of the series ended those runs during their final checks. On six busy cores, they took 71.6 s, and the list and 100 audits were right.
