@@ -97,21 +97,21 @@ func omitUncertainCalls(group []RecordedCall) []RecordedCall {
 }
 
 // groupCalls returns the writes on each id. It omits those that the deletion of their pools has erased, whose ids may have been used again.
-func groupCalls(calls []RecordedCall, isDeleted func(operation protocol.Operation, pool string) bool) (groups [][]RecordedCall) {
+func groupCalls(calls []RecordedCall, isDeleted func(call *RecordedCall, pool string) bool) (groups [][]RecordedCall) {
 	indexes, isErased := map[string]int{}, map[string]bool{}
-	hasLivePool := func(request *protocol.Request) bool {
-		return slices.ContainsFunc(request.ListItems(), func(item protocol.Item) bool { return !isDeleted(request.Operation, item.Pool) })
+	hasLivePool := func(call *RecordedCall) bool {
+		return slices.ContainsFunc(call.Request.ListItems(), func(item protocol.Item) bool { return !isDeleted(call, item.Pool) })
 	}
 	hasLiveAmendment := map[string]bool{}
 	for _, call := range calls {
-		if call.Request.Operation == protocol.OperationAmend && call.IsSuccess() && hasLivePool(&call.Request) {
+		if call.Request.Operation == protocol.OperationAmend && call.IsSuccess() && hasLivePool(&call) {
 			hasLiveAmendment[call.Request.ID] = true
 		}
 	}
 	for _, call := range calls {
 		request := &call.Request
 		if isDecision(request) {
-			isErased[request.ID] = !hasLivePool(request) && !hasLiveAmendment[request.ID]
+			isErased[request.ID] = !hasLivePool(&call) && !hasLiveAmendment[request.ID]
 		}
 		index, found := indexes[request.ID]
 		switch {
@@ -132,9 +132,13 @@ func groupCalls(calls []RecordedCall, isDeleted func(operation protocol.Operatio
 	return slices.DeleteFunc(groups, func(group []RecordedCall) bool { return len(group) == 0 })
 }
 
-// isDeletedFor reports whether pool is deleted, and for a sale also its ancestors.
-func (s *settlement) isDeletedFor(operation protocol.Operation, pool string) bool {
-	return s.getPool(pool).IsDeleted && !(operation.IsSale() && slices.ContainsFunc(s.listLineage(pool), func(name string) bool { return !s.getPool(name).IsDeleted }))
+// isDeletedFor reports whether pool is deleted, and also its ancestors if call may have taken their units.
+func (s *settlement) isDeletedFor(call *RecordedCall, pool string) bool {
+	pools := []string{pool}
+	if call.Request.Operation.IsSale() && !call.IsSoldOut() {
+		pools = s.listLineage(pool)
+	}
+	return !slices.ContainsFunc(pools, func(name string) bool { return !s.getPool(name).IsDeleted })
 }
 
 // checkPoolsKnown fails if a write has taken units of a pool that nothing has created.

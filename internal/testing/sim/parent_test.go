@@ -182,3 +182,18 @@ func TestSettlementRestoresParentsAndChildren(t *testing.T) {
 		})
 	}
 }
+
+func TestSettlementKeepsOnlyTheGrantedIDsOfADeletedChild(t *testing.T) {
+	scenario := newVenue(t, 10, 2)
+	granted, refused := scenario.MakeID(0), scenario.MakeID(0)
+	scenario.expectCode(protocol.CodeOK, 0, makePoolGrant(granted, "stalls", 2))
+	scenario.expectCode(protocol.CodeSoldOut, 0, makePoolGrant(refused, "stalls", 1))
+	scenario.expectCode(protocol.CodeOK, 0, makePoolDeletion("stalls", "a", true))
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCancel, ID: refused})
+	scenario.RunFor(witnessDelay)
+	scenario.Partition(scenario.ListSiteNodes(0))
+	scenario.expectCode(protocol.CodeOK, 0, makeRelease(granted, "a", 1))
+	scenario.replaceSite(0)
+	scenario.settleFromHistory()
+	scenario.expectUnits(1, 0)
+}
