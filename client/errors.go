@@ -33,7 +33,7 @@ var (
 	ErrCancelled = &Error{Code: "cancelled"}
 	// ErrExpired means that the hold expired before it was confirmed.
 	ErrExpired = &Error{Code: "expired"}
-	// ErrReleased means that the hold was released before it was confirmed.
+	// ErrReleased means that the hold was released before it was confirmed, or the grant before its amendment.
 	ErrReleased = &Error{Code: "released"}
 	// ErrConfirmed means that Extend, CancelIfHeld or a conditional Amend found a confirmed grant.
 	ErrConfirmed = &Error{Code: "confirmed"}

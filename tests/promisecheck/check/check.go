@@ -36,6 +36,7 @@ const (
 	SaleWindow        Promise = "a pool sells only while open"
 	Deletion          Promise = "a pool is deleted exactly as requested"
 	Feed              Promise = "the feed has every change once"
+	OrderHistory      Promise = "a tour order has one valid history"
 )
 
 // Options holds the limits of a check.
@@ -74,6 +75,8 @@ type checker struct {
 	// grantItems holds the items of one request for each id. All requests for an id must name the same pools.
 	grantItems map[string]record.Items
 	pools      map[string]*poolHistory
+	// tour holds the pools and ids that grants, grantItems and pools omit.
+	tour *tour
 }
 
 // VerifyRecord runs every check. The record must hold all calls that were ever made on its pools.
@@ -100,9 +103,10 @@ func VerifyRecord(input record.Record, options Options) Report {
 		checker.checkSoldOut(pool)
 		checker.checkSaleWindow(pool)
 		checker.checkDeletions(pool)
-		checker.checkAudits(pool)
+		checker.checkAudits(pool, pool.sumRemaining(isUnconfirmedHold))
 		checker.checkExports(pool)
 	}
+	checker.checkTour()
 	checker.checkMissingPools()
 	checker.checkLists()
 	checker.checkStaleness()

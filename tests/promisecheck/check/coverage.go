@@ -15,9 +15,11 @@ func (checker *checker) countCoverage() {
 			continue
 		}
 		switch result := cmp.Or(first.body.Code, "ok"); {
+		case len(request.ListOptions()) > 0:
+			coverage["choice/"+result]++
 		case !request.Items.IsEmpty():
 			coverage["cart/"+result]++
-		case request.Operation == record.Extend, request.Operation == record.CancelIfHeld, request.Operation == record.ClosePool, result == "pool_closed":
+		case request.Operation == record.Amend, request.Operation == record.Extend, request.Operation == record.CancelIfHeld, request.Operation == record.ClosePool, result == "pool_closed":
 			coverage[string(request.Operation)+"/"+result]++
 		}
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -68,6 +69,10 @@ func (checker *checker) checkFeeds() {
 			events[subject] = append(events[subject], sequence...)
 		}
 	}
+	checker.checkTourEvents(events)
+	maps.DeleteFunc(events, func(_ feedSubject, sequence []record.FeedEvent) bool {
+		return checker.tour.pools[sequence[0].Pool] != nil
+	})
 	checker.compareFeedWithCalls(events)
 }
 
@@ -115,7 +120,7 @@ func (checker *checker) collectConsumers() map[string]*consumer {
 				checker.addViolation(Feed, "event=%+v is in the feed of site=%s", event, read.Site)
 			}
 			eventsByID[event.EventID], consumer.isReceived[event.EventID] = event, true
-			if pool := checker.pools[event.Pool]; pool != nil && pool.isLive() {
+			if pool := checker.pools[event.Pool]; pool != nil && pool.isLive() || checker.tour.pools[event.Pool] != nil {
 				consumer.events.addEvent(event)
 			} else if pool != nil && event.Type == "purged" && read.End < pool.deletionStart {
 				checker.addViolation(Feed, "pool=%s was purged before its deletion: %v", pool.name, read)

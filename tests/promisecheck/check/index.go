@@ -15,6 +15,7 @@ func (checker *checker) indexRecord(input record.Record) {
 	checker.grants = map[string][]*grantHistory{}
 	checker.grantItems = map[string]record.Items{}
 	checker.pools = map[string]*poolHistory{}
+	checker.tour = newTour(input.Calls)
 	for _, event := range input.Events {
 		checker.events[event.Kind] = append(checker.events[event.Kind], event)
 	}
@@ -24,10 +25,10 @@ func (checker *checker) indexRecord(input record.Record) {
 		parsed := checker.parseCall(recorded)
 		parsed.isBeforeUpgrade = slices.ContainsFunc(checker.events[record.Upgrade], func(event record.Event) bool { return parsed.Start < event.End })
 		checker.calls = append(append(checker.calls, parsed), convertExportToReads(parsed)...)
-		if parsed.Operation == record.CreatePool && parsed.IsSuccess() {
+		if parsed.Operation == record.CreatePool && parsed.IsSuccess() && !parsed.IsTour {
 			checker.pools[parsed.Pool] = &poolHistory{name: parsed.Pool, initialLimit: parsed.Quantity, opensAt: parsed.OpensAt, deletionStart: never, deletionEnd: never}
 		}
-		if parsed.Operation == record.Grant {
+		if parsed.Operation == record.Grant && !checker.tour.hasCall(parsed) {
 			checker.grantItems[parsed.GrantID] = parsed.GetItems()
 		}
 		if !parsed.IsDecided() {
@@ -42,12 +43,16 @@ func (checker *checker) indexRecord(input record.Record) {
 		if checker.mayShowDeletion(call) || checker.isLosableResponse(call) {
 			call = discardResponse(call)
 		}
-		if call.GrantID != "" {
-			grantCalls[call.GrantID] = append(grantCalls[call.GrantID], call)
-		}
 		isKeylessDeletion := call.Operation == record.DeletePool && call.ID == "" // Its success is repeated as 404.
 		if !call.Operation.IsRead() && call.Operation != record.CreatePool && !isKeylessDeletion {
 			checker.writes[call.Request] = append(checker.writes[call.Request], call)
+		}
+		if checker.tour.hasCall(call) {
+			checker.tour.addCall(call)
+			continue
+		}
+		if call.GrantID != "" {
+			grantCalls[call.GrantID] = append(grantCalls[call.GrantID], call)
 		}
 		if call.Operation == record.ListPools || call.Pool == "" || !call.IsSuccess() {
 			continue

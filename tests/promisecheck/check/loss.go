@@ -20,13 +20,18 @@ func (checker *checker) getLossEnd(call *call) (end record.Time) {
 }
 
 // isLosableResponse reports whether the call is a refusal that no settlement restores, or a read that may show such a refusal
-// or an unanswered write. An open or a close is lost only with the whole cluster.
+// or an unanswered write. An open, a close or a schedule is lost only with the whole cluster.
 func (checker *checker) isLosableResponse(call *call) bool {
-	if call.Operation == record.OpenPool || call.Operation == record.ClosePool {
+	if call.Operation.IsSaleCall() {
 		return checker.getLossEnd(call) != 0 && checker.events[record.Loss][0].Description == ""
 	}
 	isOutcome := call.closesID() || call.getOutcome() != "" && (call.Operation == record.Grant || call.Operation == record.Adjust)
 	return (call.Operation == record.GetGrant || call.IsDecided() && !call.IsSuccess() && !isOutcome) && checker.getLossEnd(call) != 0
+}
+
+// hasLosableState reports whether the state beside a replay is unknown before the settlement, or shows an expiry that may be lost.
+func (checker *checker) hasLosableState(call *call) bool {
+	return (call.GrantState == "unknown" || call.GrantState == "expired") && checker.getLossEnd(call) != 0
 }
 
 // sumLostGrants bounds the units that lost commits gave to unanswered grants, whose repeats were then refused.

@@ -13,6 +13,7 @@ func TestLossExemptsOnlyWhatASettlementCannotRestore(t *testing.T) {
 	refuseExcess := func(startSeconds float64) mutation {
 		return insertCall(startSeconds, excess, 422, `{"code":"release_exceeds_grant"}`)
 	}
+	showState := func(state string) mutation { return func(calls fixture) { calls["replay"].GrantState = state } }
 	for name, test := range map[string]struct {
 		mutate      mutation
 		isViolation bool
@@ -22,6 +23,8 @@ func TestLossExemptsOnlyWhatASettlementCannotRestore(t *testing.T) {
 		"a grant is lost":                {insertCall(60, makeRequest(record.GetGrant, "sale"), 404, notFoundBody), true},
 		"a sold_out is lost":             {insertCall(60, makeRequest(record.GetGrant, "refused"), 404, notFoundBody), true},
 		"a closed id is granted":         {combineMutations(insertCall(10, makeRequest(record.Confirm, "extra"), 404, notFoundBody), insertSale(60, 1)), true},
+		"an expiry is lost":              {showState("expired"), false},
+		"a replay shows a false release": {showState("released"), true},
 		"a sold_out is false":            {moveCall("refusal", 12), true},
 	} {
 		calls := makeCorrectFixture()

@@ -9,7 +9,7 @@ import (
 )
 
 // checkAudits compares the last audit and the last status of the idle pool with the grants and adjustments.
-func (checker *checker) checkAudits(pool *poolHistory) {
+func (checker *checker) checkAudits(pool *poolHistory, held bounds) {
 	for _, operation := range []record.Operation{record.Audit, record.GetPool} {
 		read := checker.requireIdleRead(pool, operation)
 		if read == nil {
@@ -27,7 +27,7 @@ func (checker *checker) checkAudits(pool *poolHistory) {
 		}
 		checkMember("limit", body.Limit, pool.limit)
 		checkMember("allocated", body.Allocated, pool.allocated)
-		checkMember("held", body.Held, pool.sumRemaining(isUnconfirmedHold))
+		checkMember("held", body.Held, held)
 	}
 }
 

@@ -17,6 +17,8 @@ var decidedResponses = map[record.Operation][]string{
 	record.DeletePool:   {"204", "409 pool_in_use"},
 	record.Extend:       {"200", "404 grant_not_found", "409 expired", "409 released", "409 confirmed", "409 cancelled", "409 sold_out"},
 	record.CancelIfHeld: {"200", "409 confirmed"},
+	record.Schedule:     {"200"},
+	record.Amend:        {"200", "409 sold_out", "409 expired", "409 released", "409 cancelled", "409 held", "409 confirmed", "422 release_exceeds_grant", "423 pool_closed"},
 	record.ListPools:    {"200"},
 	record.ReadFeed:     {"200"},
 	record.Adjust:       {"201", "409 sold_out"},

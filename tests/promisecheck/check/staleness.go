@@ -66,7 +66,7 @@ func (checker *checker) checkStaleness() {
 	for _, read := range checker.calls {
 		switch {
 		case !read.IsSuccess():
-		case read.Operation == record.CreatePool && createdAt[read.Pool] == 0:
+		case read.Operation == record.CreatePool && !read.IsTour && createdAt[read.Pool] == 0:
 			createdAt[read.Pool] = read.End
 		case read.Operation == record.GetPool:
 			checker.checkStatus(read, checker.pools[read.Pool], read.body)

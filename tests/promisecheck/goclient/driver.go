@@ -61,12 +61,9 @@ func (driver *Driver) Close() {
 
 var senders = map[record.Operation]func(context.Context, *client.Client, record.Request) record.Response{
 	record.Grant: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
-		var items []client.Item
-		for _, item := range traffic.ShuffleItems(request) {
-			items = append(items, client.Item(item))
-		}
 		grant, err := escrow.Grant(ctx, client.GrantRequest{
-			ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, Items: items, TTL: request.GetTTL(), Reference: request.Reference,
+			ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, Items: convertItems(traffic.ShuffleItems(request)), TTL: request.GetTTL(),
+			AnyOf: request.ListOptions(), MinQuantity: request.MinQuantity, Channel: request.Channel, Reference: request.Reference,
 			Durability: client.Durability(request.Durability),
 		})
 		grant.State, grant.Remaining = "", 0 // The HTTP response has neither.
@@ -96,9 +93,23 @@ var senders = map[record.Operation]func(context.Context, *client.Client, record.
 	record.Extend: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
 		return encodeGrant(escrow.Extend(ctx, client.ExtendRequest{GrantID: request.GrantID, ID: request.ID, TTL: request.GetTTL()}))
 	},
+	record.Amend: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
+		additions, removals := request.SplitChanges()
+		return encodeGrant(escrow.Amend(ctx, client.AmendRequest{
+			GrantID: request.GrantID, ID: request.ID, Add: convertItems(additions), Remove: convertItems(removals),
+			IfState: client.State(request.IfState), Durability: client.Durability(request.Durability),
+		}))
+	},
 	record.GetGrant: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
 		return encodeGrant(escrow.GetGrant(ctx, request.GrantID))
 	},
+}
+
+func convertItems(items []record.Item) (converted []client.Item) {
+	for _, item := range items {
+		converted = append(converted, client.Item(item))
+	}
+	return converted
 }
 
 func convertGrant(grant client.Grant) record.Body {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 )
@@ -18,6 +19,12 @@ type Item struct {
 // Items holds a cart, sorted by pool and padded with zero items. It is an array so that requests and bodies are
 // comparable, and has one extra element so that decoding keeps an unexpected item.
 type Items [MaxItemCount + 1]Item
+
+// SortItems returns the items in the order of a response.
+func SortItems(unsorted []Item) (items Items) {
+	copy(items[:], slices.SortedFunc(slices.Values(unsorted), func(left, right Item) int { return cmp.Compare(left.Pool, right.Pool) }))
+	return items
+}
 
 // ListItems returns the items without the padding.
 func (items Items) ListItems() []Item {
@@ -46,4 +53,21 @@ func (request Request) GetItems() Items {
 		return Items{{Pool: request.Pool, Quantity: request.Quantity}}
 	}
 	return request.Items
+}
+
+// ListOptions returns AnyOf without the padding.
+func (request Request) ListOptions() []string {
+	return slices.DeleteFunc(request.AnyOf[:], func(pool string) bool { return pool == "" })
+}
+
+// SplitChanges returns an amendment's members add and remove.
+func (request Request) SplitChanges() (additions, removals []Item) {
+	for _, item := range request.Changes.ListItems() {
+		if item.Quantity > 0 {
+			additions = append(additions, item)
+		} else {
+			removals = append(removals, Item{Pool: item.Pool, Quantity: -item.Quantity})
+		}
+	}
+	return additions, removals
 }

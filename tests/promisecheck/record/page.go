@@ -24,6 +24,7 @@ type FeedEvent struct {
 	ID            string    `json:"id"`
 	ChangeID      string    `json:"change_id"`
 	Reference     string    `json:"reference"`
+	Channel       string    `json:"channel"`
 	PreviousState string    `json:"previous_state"`
 }
 

@@ -31,6 +31,8 @@ const (
 	DeletePool   Operation = "delete_pool"
 	ListPools    Operation = "list_pools"
 	ReadFeed     Operation = "read_feed"
+	Amend        Operation = "amend"
+	Schedule     Operation = "schedule"
 )
 
 // IsRead reports whether the operation changes nothing.
@@ -38,11 +40,16 @@ func (operation Operation) IsRead() bool {
 	return slices.Contains([]Operation{GetGrant, GetPool, Audit, Export, ListPools, ReadFeed}, operation)
 }
 
+// IsSaleCall reports whether the operation sets when a pool is on sale.
+func (operation Operation) IsSaleCall() bool {
+	return operation == OpenPool || operation == ClosePool || operation == Schedule
+}
+
 // Request holds the parameters of a call. Equal requests are repeats of each other.
 type Request struct {
 	Operation Operation `json:"operation"`
 	GrantID   string    `json:"grant_id,omitempty"`
-	// ID is the id of a release, extension, adjustment, open or close, the key of a deletion, or the name of a feed's consumer.
+	// ID is the id of a release, extension, amendment, adjustment, open, close or schedule, the key of a deletion, or the name of a feed's consumer.
 	ID string `json:"id,omitempty"`
 	// Pool is also the prefix of ListPools.
 	Pool string `json:"pool,omitempty"`
@@ -53,12 +60,30 @@ type Request struct {
 	OpensAt   Time   `json:"opens_at,omitempty"`
 	IsForced  bool   `json:"force,omitempty"`
 	Reference string `json:"reference,omitempty"`
+	// IsTour marks the creation of a pool for tour orders, and is not sent. Only such pools may use the next seven fields.
+	IsTour bool   `json:"tour,omitempty"`
+	Parent string `json:"parent,omitempty"`
+	// AnyOf is padded with "".
+	AnyOf       [MaxItemCount]string `json:"any_of,omitzero"`
+	MinQuantity int64                `json:"min_quantity,omitempty"`
+	Channel     string               `json:"channel,omitempty"`
+	// Changes has an amendment's additions, and its removals as negative quantities.
+	Changes Items     `json:"changes,omitzero"`
+	IfState string    `json:"if_state,omitempty"`
+	Windows [2]Window `json:"windows,omitzero"`
 	// Durability is "remote" for a write that must survive the loss of its site. All attempts of a write have the same.
 	Durability string `json:"durability,omitempty"`
 	// StateFilter restricts an Export.
 	StateFilter string `json:"state,omitempty"`
 	Site        string `json:"site,omitempty"`
 	Cursor      string `json:"cursor,omitempty"`
+}
+
+// Window is a part of a schedule. A zero ClosesAt leaves it unbounded.
+type Window struct {
+	Channel  string    `json:"channel,omitempty"`
+	OpensAt  time.Time `json:"opens_at"`
+	ClosesAt time.Time `json:"closes_at,omitzero"`
 }
 
 // GetTTL returns TTLMillis as a duration.

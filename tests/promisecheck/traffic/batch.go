@@ -51,7 +51,7 @@ func (*BatchDriver) GetName() string { return "batch" }
 func (*BatchDriver) SupportsOperation(operation record.Operation) bool { return isItem(operation) }
 
 func isItem(operation record.Operation) bool {
-	return slices.Contains([]record.Operation{record.Grant, record.Confirm, record.Release, record.Cancel, record.Extend, record.CancelIfHeld}, operation)
+	return slices.Contains([]record.Operation{record.Grant, record.Confirm, record.Release, record.Cancel, record.Extend, record.CancelIfHeld, record.Amend}, operation)
 }
 
 func encodeItem(request record.Request) requestBody {

@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -36,9 +35,7 @@ func (order *order) fillCart(pools []*loadPool) {
 			order.isScarce = order.isScarce || pool.isScarce()
 		}
 	}
-	slices.SortFunc(items, func(left, right record.Item) int { return cmp.Compare(left.Pool, right.Pool) })
-	order.grant.Pool, order.grant.Quantity = "", 0
-	copy(order.grant.Items[:], items)
+	order.grant.Pool, order.grant.Quantity, order.grant.Items = "", 0, record.SortItems(items)
 }
 
 func (order *order) raceExtensionsWithExpiry() {

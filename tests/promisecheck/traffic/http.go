@@ -71,6 +71,14 @@ type requestBody struct {
 	OpensAt    time.Time        `json:"opens_at,omitzero"`
 	Requests   []requestBody    `json:"requests,omitempty"`
 	Durability string           `json:"durability,omitempty"`
+
+	Parent      string          `json:"parent,omitempty"`
+	AnyOf       []string        `json:"any_of,omitempty"`
+	MinQuantity int64           `json:"min_quantity,omitempty"`
+	Channel     string          `json:"channel,omitempty"`
+	Add         []record.Item   `json:"add,omitempty"`
+	Remove      []record.Item   `json:"remove,omitempty"`
+	Windows     []record.Window `json:"windows,omitempty"`
 }
 
 func encodeRequest(request record.Request) (method, path string, body *requestBody) {
@@ -78,7 +86,7 @@ func encodeRequest(request record.Request) (method, path string, body *requestBo
 	grantPath := "/v1/grants/" + url.PathEscape(request.GrantID)
 	switch request.Operation {
 	case record.CreatePool:
-		body = &requestBody{Limit: request.Quantity}
+		body = &requestBody{Limit: request.Quantity, Parent: request.Parent}
 		if request.OpensAt != 0 {
 			body.OpensAt = time.Unix(0, int64(request.OpensAt))
 		}
@@ -93,8 +101,16 @@ func encodeRequest(request record.Request) (method, path string, body *requestBo
 	case record.Adjust:
 		return http.MethodPost, poolPath + "/adjustments", &requestBody{ID: request.ID, Delta: request.Quantity}
 	case record.Grant:
-		return http.MethodPost, "/v1/grants",
-			&requestBody{ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis, Items: ShuffleItems(request), Reference: request.Reference, Durability: request.Durability}
+		return http.MethodPost, "/v1/grants", &requestBody{
+			ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis, Items: ShuffleItems(request),
+			AnyOf: request.ListOptions(), MinQuantity: request.MinQuantity, Channel: request.Channel, Reference: request.Reference, Durability: request.Durability,
+		}
+	case record.Amend:
+		body = &requestBody{ID: request.ID, IfState: request.IfState, Durability: request.Durability}
+		body.Add, body.Remove = request.SplitChanges()
+		return http.MethodPost, grantPath + "/amendments", body
+	case record.Schedule:
+		return http.MethodPut, poolPath + "/schedule", &requestBody{ID: request.ID, Windows: request.Windows[:]}
 	case record.Extend:
 		return http.MethodPost, grantPath + "/extensions", &requestBody{ID: request.ID, TTLMillis: request.TTLMillis}
 	case record.CancelIfHeld:

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -19,12 +20,12 @@ const ampleLimit = 1_000_000_000
 // Workload configures a Load. Loads with the same PoolPrefix share their pools.
 type Workload struct {
 	PoolPrefix string
-	// OrdersPerSecond is the rate of basic orders, and also that of checkouts.
+	// OrdersPerSecond is the rate of basic orders, and also that of checkouts. Tour orders have a third of it.
 	OrdersPerSecond int
 	Seed            uint64
 	// Timeout limits the wait for a pool's creation, and for the open orders at the end.
 	Timeout time.Duration
-	// IsBasic omits availability reads, and the checkouts, sales and feeds that earlier releases lack.
+	// IsBasic omits availability reads, and the checkouts, sales, tours and feeds that earlier releases lack.
 	IsBasic bool
 	// HasRemoteWrites makes some grants, confirms and releases remotely durable.
 	HasRemoteWrites bool
@@ -75,13 +76,13 @@ func (client *Client) StartLoad(ctx context.Context, workload Workload) (*Load, 
 	ctx, load.cancel = context.WithCancel(ctx)
 	load.arrivals, load.stopArrivals = context.WithCancel(ctx)
 	load.goroutines.Go(func() {
-		load.generateOrders(ctx, pools[:len(poolLimits)], workload.Seed, func(order *order) { order.runScript(orderScripts) })
+		load.generateOrders(ctx, pools[:len(poolLimits)], workload.OrdersPerSecond, workload.Seed, func(order *order) { order.runScript(orderScripts) })
 	})
 	if workload.IsBasic {
 		return load, nil
 	}
 	load.goroutines.Go(func() {
-		load.generateOrders(ctx, pools, ^workload.Seed, func(order *order) { order.runCheckout(pools) })
+		load.generateOrders(ctx, pools, workload.OrdersPerSecond, ^workload.Seed, func(order *order) { order.runCheckout(pools) })
 	})
 	for _, pool := range pools[len(poolLimits):] {
 		load.goroutines.Go(func() { load.runSales(ctx, pool, rand.New(rand.NewPCG(uint64(pool.limit), workload.Seed))) })
@@ -89,7 +90,7 @@ func (client *Client) StartLoad(ctx context.Context, workload Workload) (*Load, 
 	for site := range client.siteEndpoints {
 		load.goroutines.Go(func() { client.followFeed(load.arrivals, site, rand.New(rand.NewPCG(0, workload.Seed))) })
 	}
-	if err := load.startAvailabilityReads(ctx, pools); err != nil {
+	if err := errors.Join(load.startAvailabilityReads(ctx, pools), load.startTour(ctx)); err != nil {
 		load.Stop()
 		return nil, err
 	}
@@ -129,13 +130,13 @@ func (load *Load) createPools(ctx context.Context) ([]*loadPool, error) {
 	return pools, nil
 }
 
-func (load *Load) generateOrders(ctx context.Context, pools []*loadPool, seed uint64, runOrder func(*order)) {
+func (load *Load) generateOrders(ctx context.Context, pools []*loadPool, ordersPerSecond int, seed uint64, runOrder func(*order)) {
 	openCounts := make([]atomic.Int64, len(pools))
-	start, interval := time.Now(), time.Second/time.Duration(load.workload.OrdersPerSecond)
+	start, interval := time.Now(), time.Second/time.Duration(ordersPerSecond)
 	for index := uint64(0); Sleep(load.arrivals, time.Until(start.Add(time.Duration(index)*interval))) == nil; index++ {
 		random := rand.New(rand.NewPCG(seed, index))
 		poolIndex := random.IntN(len(pools))
-		if openCount := &openCounts[poolIndex]; openCount.Load() < int64(load.workload.OrdersPerSecond) {
+		if openCount := &openCounts[poolIndex]; openCount.Load() < int64(ordersPerSecond) {
 			openCount.Add(1)
 			load.goroutines.Go(func() {
 				defer openCount.Add(-1)

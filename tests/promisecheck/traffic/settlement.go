@@ -28,8 +28,7 @@ func EncodeSettlementFile(calls []record.Call, isExported func(record.Call) bool
 	}
 	var file bytes.Buffer
 	for _, call := range calls {
-		isSaleCall := call.Operation == record.OpenPool || call.Operation == record.ClosePool
-		if !call.Operation.IsRead() && !isSaleCall && selected[call.Request] == call && isExported(call) {
+		if !call.Operation.IsRead() && !call.Operation.IsSaleCall() && selected[call.Request] == call && isExported(call) {
 			_ = json.NewEncoder(&file).Encode(makeSettlementLine(call)) // The checks report a malformed body.
 		}
 	}
