@@ -28,6 +28,10 @@ A library such as Porcupine returns one verdict or one sequence, and the bounds 
 
 - One run of `site-lost-after-cut` failed on a plain hold. A replay showed `expired` during the cut, that commit was lost, and the settlement gave the hold its TTL again
   because its confirm had no response. The guarantees list this loss, and reads in that interval were already exempt, so the check was wrong. It now exempts exactly that value of the header.
+- The exemptions of that interval were also too wide. A `404` for an acknowledged grant passed, and so did a false `sold_out`, because every request that got no response during the outage
+  counted as a possible lost commit. Now only successful reads are exempt, and only attempts from before the machines stopped count. Twelve disaster runs showed neither fault.
+- One of those, `cluster-restored`, failed because a pool was created and deleted after the backup. The settlement skips its orders on purpose, so a site's feed had neither their events nor a `purged`.
+  The feed still rebuilds the right state. The manual now says so, and the check exempts such orders.
 - About 150 manual calls through a proxy, with four restricted tokens, bad input, forced deletions and the largest sizes, gave no wrong count. Two differed from the manual, which was corrected:
   - A token with a pool prefix sees its pools' events of a grant that also has other pools, although reads and exports hide that grant. An event does not store the other pools, and without those events the token's feed would not give its pools' audits.
   - An amendment that moves a unit from a child to its closed parent succeeds, since no total rises.
@@ -40,4 +44,4 @@ The tour's pools are never adjusted or deleted, its tokens are unrestricted, and
 ## Cost
 
 With tour orders at half the basic rate, the short set made about 30% more calls, so they now have a third of it. The mutants above ran at half.
-Four clusters at once on six cores, beside a compilation at a load average of 150, missed the 10 s limit on progress in three scenarios, with waits on every kind of pool. Two at once passed all 20.
+Four clusters at once on six cores, beside a compilation at a load average of 150, missed the 10 s limit on progress in three of eight scenarios, with waits on every kind of pool. Two at once passed all 20.

@@ -84,7 +84,8 @@ func (checker *checker) checkDeletedEvents(consumer *consumer) {
 		}
 		for _, grant := range pool.grants {
 			isOfSite := strings.HasPrefix(grant.id, "@") && canBeHomeSite(consumer.site, grant.id)
-			if isOfSite && grant.firstGranted != nil && !consumer.deletedGrants[poolGrant{pool.name, grant.id}] {
+			isLost := grant.firstGranted != nil && pool.deletionStart < checker.getLossEnd(grant.firstGranted) // A settlement skips a deleted pool's orders.
+			if isOfSite && grant.firstGranted != nil && !isLost && !consumer.deletedGrants[poolGrant{pool.name, grant.id}] {
 				checker.addViolation(Feed, "pool=%s has neither a purged event nor one for %v", pool.name, grant.firstGranted)
 			}
 		}

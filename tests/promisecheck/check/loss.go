@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
@@ -19,14 +20,30 @@ func (checker *checker) getLossEnd(call *call) (end record.Time) {
 	return end
 }
 
-// isLosableResponse reports whether the call is a refusal that no settlement restores, or a read that may show such a refusal
+// isLosableResponse reports whether the call is a refusal that no settlement restores, or a successful read, which may show such a refusal
 // or an unanswered write. An open, a close or a schedule is lost only with the whole cluster.
 func (checker *checker) isLosableResponse(call *call) bool {
 	if call.Operation.IsSaleCall() {
 		return checker.getLossEnd(call) != 0 && checker.events[record.Loss][0].Description == ""
 	}
 	isOutcome := call.closesID() || call.getOutcome() != "" && (call.Operation == record.Grant || call.Operation == record.Adjust)
-	return (call.Operation == record.GetGrant || call.IsDecided() && !call.IsSuccess() && !isOutcome) && checker.getLossEnd(call) != 0
+	isLosable := call.IsDecided() && !call.IsSuccess() && !isOutcome
+	if call.Operation == record.GetGrant {
+		isLosable = call.IsSuccess()
+	}
+	return isLosable && checker.getLossEnd(call) != 0
+}
+
+// addLostUnits adds units, until the settlement, if a lost commit can have given them to an unanswered attempt of a write.
+func (checker *checker) addLostUnits(sum seriesSum, attempts callList, units int64) {
+	unanswered := attempts.findFirst(func(call *call) bool {
+		isTooLate := slices.ContainsFunc(checker.events[record.Destruction], func(event record.Event) bool { return event.End < call.Start })
+		return !call.IsDecided() && !isTooLate && checker.getLossEnd(call) != 0
+	})
+	if unanswered != nil {
+		sum[attempts.getFirstStart(unanswered.Operation)] += units
+		sum[checker.getLossEnd(unanswered)] -= units
+	}
 }
 
 // hasLosableState reports whether the state beside a replay is unknown before the settlement, or shows an expiry that may be lost.
@@ -38,11 +55,26 @@ func (checker *checker) hasLosableState(call *call) bool {
 func (checker *checker) sumLostGrants(pool *poolHistory) series {
 	units := seriesSum{}
 	for _, attempts := range pool.writes {
-		unanswered := attempts.findFirst(func(call *call) bool { return !call.IsDecided() && checker.getLossEnd(call) != 0 })
-		if unanswered != nil && unanswered.Operation == record.Grant && attempts.findFirst((*call).IsSuccess) == nil {
-			quantity := unanswered.GetItems().FindItem(pool.name).Quantity
-			units[attempts.getFirstStart(record.Grant)] += quantity
-			units[checker.getLossEnd(unanswered)] -= quantity
+		if attempts[0].Operation == record.Grant && attempts.findFirst((*call).IsSuccess) == nil {
+			checker.addLostUnits(units, attempts, attempts[0].GetItems().FindItem(pool.name).Quantity)
+		}
+	}
+	return units.buildSeries()
+}
+
+// sumLostTourUnits also counts a write whose repeat succeeded, since a choice may then have taken other units.
+func (checker *checker) sumLostTourUnits(pool string) series {
+	units := seriesSum{}
+	for _, order := range checker.tour.orders {
+		for _, step := range order.steps {
+			if step.Operation != record.Grant && step.Operation != record.Amend {
+				continue
+			}
+			var maxUnits int64
+			for _, items := range listAlternatives(step.Request) {
+				maxUnits = max(maxUnits, checker.tour.sumQuantities(items, pool))
+			}
+			checker.addLostUnits(units, checker.writes[step.Request], maxUnits)
 		}
 	}
 	return units.buildSeries()

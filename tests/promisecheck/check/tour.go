@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
@@ -92,7 +91,7 @@ func (checker *checker) checkTour() {
 		limit := series{{0, pool.initialLimit}}
 		pool.limit = bounds{limit, limit}
 		pool.allocated = tour.sumOrders(func(order orderState) int64 { return tour.countUnits(order, name) })
-		pool.unallocated = subtractSeries(limit, pool.allocated.upper)
+		pool.unallocated = subtractSeries(subtractSeries(limit, pool.allocated.upper), checker.sumLostTourUnits(name))
 		checker.checkOversell(&pool.poolHistory)
 		checker.checkAudits(&pool.poolHistory, tour.sumOrders(func(order orderState) int64 {
 			if order.state != "held" {
@@ -118,8 +117,7 @@ func (checker *checker) checkTour() {
 // checkTourSoldOut checks that each alternative of a refused call can have lacked units, or was a closed option of a choice.
 func (checker *checker) checkTourSoldOut(step orderStep, channel string) {
 	refusal := step.final
-	isDuringLoss := slices.ContainsFunc(checker.events[record.Loss], func(loss record.Event) bool { return refusal.End >= loss.Start && step.start <= loss.End })
-	if refusal.body.Code != "sold_out" || isDuringLoss { // A lost, unanswered write may have held any units.
+	if refusal.body.Code != "sold_out" {
 		return
 	}
 	checker.report.SoldOutCount++

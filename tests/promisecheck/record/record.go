@@ -201,6 +201,8 @@ const (
 	// Loss lasts from the earliest commit that a recovery may have lost to the end of the settlement. Its description is the site's
 	// name, or "" for the whole cluster.
 	Loss EventKind = "loss"
+	// Destruction is the instant by which the machines of a Loss have stopped. They committed no later attempt.
+	Destruction EventKind = "destruction"
 	// Upgrade is the end of an older binary's part of the record.
 	Upgrade EventKind = "upgrade"
 )

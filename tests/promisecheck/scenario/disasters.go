@@ -86,6 +86,7 @@ func (run *run) startLoadWithRemoteWrites() {
 // also omits the acknowledged remotely durable ones, so the read-back finds them only if the off-site copies had them.
 func (run *run) recoverAndSettle(lostSite string, recoverFlags ...string) {
 	lostAt := time.Now()
+	run.recorder.AddEvent(record.Destruction, record.GetTime(), lostSite)
 	run.startStoppedNodes()
 	run.waitUntilListening(run.listNodes(running)...)
 	arguments := append([]string{"cluster", "recover", "--json"}, recoverFlags...)
