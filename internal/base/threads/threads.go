@@ -35,7 +35,7 @@ func GetMaxCount() int {
 // FollowLoad varies GOMAXPROCS up to its present value until ctx ends, and then restores it. It returns at once if that
 // value is 1, or if another call is running.
 func FollowLoad(ctx context.Context, policy Policy) {
-	controller := controller{Policy: policy, maxCount: runtime.GOMAXPROCS(0)}
+	controller := newController(policy, runtime.GOMAXPROCS(0))
 	if controller.maxCount == 1 || !maxCount.CompareAndSwap(0, int64(controller.maxCount)) {
 		return
 	}
@@ -44,19 +44,23 @@ func FollowLoad(ctx context.Context, policy Policy) {
 	var dedicated dedicatedThread
 	defer dedicated.setRunning(false)
 	heapSize := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}}
-	for ticks := time.Tick(sampleInterval); ; {
-		start, startCPUTime := time.Now(), ReadCPUTime()
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return
-		}
-		load := float64(ReadCPUTime()-startCPUTime) / float64(max(time.Since(start), sampleInterval))
+	for ctx.Err() == nil {
+		load := measureLoad(ctx, controller.getSampleDuration())
 		metrics.Read(heapSize)
 		count, hasDedicatedThread := controller.addSample(load, heapSize[0].Value.Uint64())
 		runtime.GOMAXPROCS(count)
 		dedicated.setRunning(hasDedicatedThread)
 	}
+}
+
+// measureLoad returns the cores that the process uses during duration, or until ctx ends.
+func measureLoad(ctx context.Context, duration time.Duration) float64 {
+	start, startCPUTime := time.Now(), ReadCPUTime()
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return float64(ReadCPUTime()-startCPUTime) / float64(max(time.Since(start), duration))
 }
 
 // ReadCPUTime returns the total of all threads of the process.
