@@ -101,7 +101,7 @@ func runProxy(ctx context.Context, options proxyOptions, logger *slog.Logger) er
 	defer runtime.KeepAlive(make([]byte, heapBallastSize))
 
 	server := proxy.New(proxy.Config{Endpoints: options.urls, TLS: tlsConfig, AllowedHosts: options.allowedHosts, Logger: logger})
-	go threads.FollowLoad(ctx, threads.Policy{MinCount: 1})
+	go threads.FollowLoad(ctx) // proxy.New must see the full thread count.
 	monitor := &http.Server{Handler: server.GetMonitorHandler(), ReadTimeout: monitorTimeout, WriteTimeout: monitorTimeout}
 	defer monitor.Close()
 	defer drainServer(server.Shutdown, logger)

@@ -126,7 +126,7 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 	// The loop outlives ctx, since the leadership transfer and the requests in progress need it.
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
-	go threads.FollowLoad(loopContext, threads.Policy{MinCount: 2, UsesDedicatedThread: true})
+	go threads.RunDedicatedThread(loopContext)
 	group.Go(func() error { return running.Run(loopContext) })
 	group.Go(func() error {
 		defer stopLoop()

@@ -1,6 +1,8 @@
 package threads
 
 import (
+	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -13,6 +15,10 @@ const (
 	futexWakePrivate = 129
 	// maxFutexWait bounds the delay of a garbage collection if GODEBUG disables the signals that preempt a goroutine.
 	maxFutexWait = 20 * time.Millisecond
+	// Below minDedicatedLoad, in cores, the runtime's preemptions of the dedicated thread cost more than that saves.
+	minDedicatedLoad = 0.05
+	// From maxDedicatedUtilization, no thread would be free to take the goroutines that are queued behind the dedicated one.
+	maxDedicatedUtilization = 0.7
 )
 
 var (
@@ -21,10 +27,28 @@ var (
 	futexWord uint32
 )
 
+// RunDedicatedThread adds a thread for StartJob to GOMAXPROCS while the process is neither idle nor saturated, until ctx ends.
+func RunDedicatedThread(ctx context.Context) {
+	var thread dedicatedThread
+	defer thread.setRunning(false)
+	controlCount(ctx, func(peakLoad float64, count int) {
+		isUseful := isDedicatedThreadUseful(peakLoad, count)
+		if isUseful {
+			count++
+		}
+		runtime.GOMAXPROCS(count)
+		thread.setRunning(isUseful)
+	})
+}
+
+func isDedicatedThreadUseful(peakLoad float64, threadCount int) bool {
+	return peakLoad >= minDedicatedLoad && peakLoad < maxDedicatedUtilization*float64(threadCount)
+}
+
 // StartJob is a go statement for a frequent job that makes a brief system call, which may nevertheless block without limit.
 //
 // A go statement wakes a chain of idle threads, and the system call then wakes the runtime's monitor thread. This wakes only the
-// dedicated thread of FollowLoad, if that is waiting. Since it keeps its processor meanwhile, the monitor needs no wake-up either.
+// dedicated thread, if that is waiting. Since it keeps its processor meanwhile, the monitor needs no wake-up either.
 func StartJob(job func()) {
 	if !pendingJob.CompareAndSwap(nil, &job) {
 		go job()

@@ -2,6 +2,7 @@ package threads
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -10,6 +11,31 @@ import (
 	"testing"
 	"time"
 )
+
+func TestNeitherIdleNorSaturatedProcessHasADedicatedThread(t *testing.T) {
+	for peakLoad, expected := range map[float64]bool{0.02: false, 0.1: true, 1.3: true, 1.9: false} {
+		if isUseful := isDedicatedThreadUseful(peakLoad, 2); isUseful != expected {
+			t.Errorf("peakLoad=%v: got isUseful=%t", peakLoad, isUseful)
+		}
+	}
+}
+
+// With fewer threads, a sudden burst would queue until the next sample.
+func TestDedicatedThreadTakesNoProcessorFromRequests(t *testing.T) {
+	const initialCount = 4
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(initialCount))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var runner sync.WaitGroup
+	runner.Go(func() { RunDedicatedThread(ctx) })
+	count := initialCount
+	for count == initialCount && ctx.Err() == nil { // This loop is the load.
+		count = runtime.GOMAXPROCS(0)
+	}
+	cancel()
+	if runner.Wait(); count != initialCount+1 || runtime.GOMAXPROCS(0) != initialCount {
+		t.Errorf("got count=%d and finalCount=%d for initialCount=%d", count, runtime.GOMAXPROCS(0), initialCount)
+	}
+}
 
 func TestEachJobRunsOnceWhileTheDedicatedThreadStartsAndStops(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))

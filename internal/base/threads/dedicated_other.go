@@ -2,7 +2,7 @@
 
 package threads
 
-// dedicatedThread does nothing, because only Linux has a caller of StartJob.
-type dedicatedThread struct{}
+import "context"
 
-func (*dedicatedThread) setRunning(bool) {}
+// RunDedicatedThread returns at once, because only Linux has a caller of StartJob.
+func RunDedicatedThread(context.Context) {}

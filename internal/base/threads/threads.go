@@ -1,67 +1,62 @@
-// Package threads keeps a process on as few threads as its load needs.
+// Package threads saves a lightly loaded process the wake-ups of threads.
 //
 // While the Go scheduler has an idle processor, each hand-off between goroutines wakes a thread, which finds no work and
-// sleeps again. At light load that is a third of the CPU time: see journal/thread-count.md.
+// sleeps again. At light load that is a third of the CPU time: see journal/proxy.md and journal/thread-count.md.
 package threads
 
 import (
 	"context"
 	"runtime"
-	"runtime/metrics"
 	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-// Policy holds the parameters of FollowLoad.
-type Policy struct {
-	// MinCount applies unless GOMAXPROCS is lower. A second thread takes requests while the first is blocked or busy.
-	MinCount int
-	// UsesDedicatedThread adds a thread for StartJob while the load is moderate.
-	UsesDedicatedThread bool
+const (
+	sampleInterval = 250 * time.Millisecond
+	// maxUtilization of each thread keeps the run queue short, and triples the count of saturated threads in one interval.
+	maxUtilization = 0.4
+	// loadDecay per interval halves a past load in 3 s. Each change of the count stops the process briefly.
+	loadDecay = 0.94
+)
+
+// isControlled is global, like GOMAXPROCS.
+var isControlled atomic.Bool
+
+// FollowLoad varies GOMAXPROCS between 1 and its present value until ctx ends. A sudden burst then waits for its threads.
+func FollowLoad(ctx context.Context) {
+	controlCount(ctx, func(peakLoad float64, maxCount int) { runtime.GOMAXPROCS(selectCount(peakLoad, maxCount)) })
 }
 
-// maxCount is 0 unless FollowLoad is running. It is global, like GOMAXPROCS.
-var maxCount atomic.Int64
-
-// GetMaxCount returns the value that GOMAXPROCS would have without FollowLoad.
-func GetMaxCount() int {
-	if count := maxCount.Load(); count > 0 {
-		return int(count)
-	}
-	return runtime.GOMAXPROCS(0)
+func selectCount(peakLoad float64, maxCount int) int {
+	return min(1+int(peakLoad/maxUtilization), maxCount)
 }
 
-// FollowLoad varies GOMAXPROCS up to its present value until ctx ends, and then restores it. It returns at once if that
-// value is 1, or if another call is running.
-func FollowLoad(ctx context.Context, policy Policy) {
-	controller := newController(policy, runtime.GOMAXPROCS(0))
-	if controller.maxCount == 1 || !maxCount.CompareAndSwap(0, int64(controller.maxCount)) {
+// controlCount passes the recent peak of the load, in cores, and the initial GOMAXPROCS to adjust. It restores GOMAXPROCS when ctx ends.
+// It returns at once if that is 1, or if another call is running.
+func controlCount(ctx context.Context, adjust func(peakLoad float64, initialCount int)) {
+	if !isControlled.CompareAndSwap(false, true) {
 		return
 	}
-	defer maxCount.Store(0)
-	defer runtime.GOMAXPROCS(controller.maxCount)
-	var dedicated dedicatedThread
-	defer dedicated.setRunning(false)
-	heapSize := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}}
-	for ctx.Err() == nil {
-		load := measureLoad(ctx, controller.getSampleDuration())
-		metrics.Read(heapSize)
-		count, hasDedicatedThread := controller.addSample(load, heapSize[0].Value.Uint64())
-		runtime.GOMAXPROCS(count)
-		dedicated.setRunning(hasDedicatedThread)
+	defer isControlled.Store(false)
+	initialCount, peakLoad := runtime.GOMAXPROCS(0), 0.0
+	if initialCount == 1 {
+		return
+	}
+	defer runtime.GOMAXPROCS(initialCount)
+	for ticks := time.Tick(sampleInterval); ; {
+		start, startCPUTime := time.Now(), ReadCPUTime()
+		select {
+		case <-ticks:
+			peakLoad = updatePeak(peakLoad, float64(ReadCPUTime()-startCPUTime)/float64(max(time.Since(start), sampleInterval)))
+			adjust(peakLoad, initialCount)
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
-// measureLoad returns the cores that the process uses during duration, or until ctx ends.
-func measureLoad(ctx context.Context, duration time.Duration) float64 {
-	start, startCPUTime := time.Now(), ReadCPUTime()
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return float64(ReadCPUTime()-startCPUTime) / float64(max(time.Since(start), duration))
-}
+func updatePeak(peakLoad, load float64) float64 { return max(load, peakLoad*loadDecay) }
 
 // ReadCPUTime returns the total of all threads of the process.
 func ReadCPUTime() time.Duration {

@@ -11,8 +11,6 @@ import (
 
 	"github.com/valyala/fasthttp"
 	"golang.org/x/time/rate"
-
-	"github.com/escrowd/escrowd/internal/base/threads"
 )
 
 // journal/connection-storms.md and journal/admission-queue.md have the runs behind these values.
@@ -70,7 +68,7 @@ type connectionPacer struct {
 }
 
 func newConnectionPacer() *connectionPacer {
-	coreCount := min(threads.GetMaxCount(), runtime.NumCPU())
+	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	return &connectionPacer{coreCount: coreCount, staleRequests: rate.NewLimiter(rate.Limit(coreCount*staleRequestsPerCoreSecond), coreCount*staleBurstPerCore)}
 }
 

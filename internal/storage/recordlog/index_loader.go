@@ -2,9 +2,8 @@ package recordlog
 
 import (
 	"math/bits"
+	"runtime"
 	"sync"
-
-	"github.com/escrowd/escrowd/internal/base/threads"
 )
 
 // maxLoaderWorkerCount leaves the sequential scan as the bottleneck of a load.
@@ -59,7 +58,7 @@ func (l *indexLoader) buildIndex(isSameKey func(firstOffset, secondOffset int64)
 		return isSameKey(firstOffset, secondOffset)
 	}
 	var workers sync.WaitGroup
-	workerCount := min(len(index.directory), threads.GetMaxCount(), maxLoaderWorkerCount)
+	workerCount := min(len(index.directory), runtime.GOMAXPROCS(0), maxLoaderWorkerCount)
 	for worker := range workerCount {
 		workers.Go(func() {
 			for position := worker; position < len(index.directory); position += workerCount {
