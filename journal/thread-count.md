@@ -33,32 +33,60 @@ The code of the other rows is in the commits "Try one thread per node, with a se
 
 ## Choice
 
-The last row, because the p99 is the main number, and **every design with one polling thread raised it**. By itself, two threads instead of ten save 12% of the CPU.
-The disk thread saves another 14 to 17%, and 0.1 ms of the p50. `GOMAXPROCS=1` remains for an operator who prefers CPU to the p99, and such a node runs as before.
+The disk thread, beside all of the node's threads. The p99 is the main number, and **every design with one polling thread raised it**. By itself, the disk thread saves 14 to 17% of the CPU on
+two threads, and 13% on ten (three pairs on a busy machine). It takes 0.05 to 0.15 ms from the p50. `GOMAXPROCS=1` remains for an operator who prefers CPU to the p99, and such a node runs as before.
 
 The disk thread waits in a raw futex call, so it keeps its processor, and the monitor never enters the sleep from which a system call would wake it. Its `io_submit` is an ordinary
 call, so a frozen file system blocks only that thread. If it is blocked or preempted, the futex wakes nobody, and the job gets a goroutine as before.
 
-It runs from 5% of a core to 70% of all threads. Both limits are reasoned and not measured. The runtime preempts it every 10 to 20 ms, which an idle node should not pay for. In a
+It runs from 5% of a core to 70% of all threads. Both limits are reasoned, and were not varied. The runtime preempts it every 10 to 20 ms, which an idle node should not pay for. In a
 saturated process, goroutines that are queued on its processor would wait that long. So an idle node and an overloaded one have no disk thread.
 
-**Cost:** the monitor then looks only every 10 ms. If background writes block both other threads at once, the network waits that long.
+**Cost:** the monitor then looks only every 10 ms. If background writes block all other threads at once, the network waits that long. Three pairs of runs each:
+
+| Nodes | With the disk thread | Without |
+| --- | --- | --- |
+| On two cores each, `light-load`: p50; p99; CPU | 1.44–1.46; 2.48–2.80; 898–925 | 1.46–1.50; 2.48–2.58; 1,089–1,115 |
+| 100 grants/s on a busy machine: CPU | 1,975–2,101 | 2,228–2,355 |
+| 4 grants/s and a scrape each second, on a busy machine: % of a core | 2.2–2.3 | 2.1–2.2 |
+
+Under `fsfreeze` of ext4 and load, `/readyz` was `503` within 31 ms, and `/metrics` reported the stall.
 
 ## Wrong guesses
 
+- **A node can start from two threads, and add more as its load grows.** That saves 12% of the CPU against ten at an equal p99, and was merged. But all those runs had a steady load. When one node with eight threads went
+  from 500 to 25,500 requests/s at once, its p99 was 80, 109 and 165 ms, against 2.2 to 3.4 on fixed threads. Giving it all threads after 50 ms of saturation ("Give a burst all threads after 50 ms") had 20, 95 and 216 ms.
+  An opening sale is that burst, so it was removed. With only the disk thread, seven of nine runs had 2.4 to 3.5 ms and two 40 and 47; without it, eight had 2.3 to 3.3 and one 38. The machine was shared.
+  **The proxy still follows its load, and probably has this weakness.**
 - **One thread would have the shortest waits at 30% utilization.** It has the lowest median. But in 1.7% of the time, one of the three nodes was in a job of 0.5 to 2.5 ms: a scrape of
   `/metrics`, a garbage collection or a poll of the pool table. A single thread polls no socket meanwhile. The needless wake-up of a second thread is also what hands it the poller.
 - **Raising `GOMAXPROCS` during such jobs would fix that.** About 40 changes a second, each of which stops the process, made the p99 the worst of all. A change also waits for a whole garbage
-  collection, so the count now grows with the heap.
+  collection.
 - **A follower's acknowledgements wait long for its entries to be applied.** Applying them after the packets and responses had left gave 256 callers 80.7, 83.6 and 77.7 thousand decisions a second,
   against 77.0, 78.4 and 84.2. It was not kept.
 
 A poller of our own was not built. It would need two threads to keep this p99, and its own deadlines, admission rounds and coroutines for fasthttp. The raw row bounds its gain at about a fifth of the CPU
 and 0.4 ms of the on-sale's median.
 
+## Against the last release
+
+Three alternating runs. Rows marked † are of the build that started from two threads, and were not repeated. `onsale-15` has two in either case.
+
+| | `ac715e8` | Now | Ratio; target |
+| --- | --- | --- | --- |
+| `light-load` p50 †, beside the bare job's 0.8, 0.9, 0.8 | 2.17, 2.16, 2.19 | 1.46, 1.76, 1.50 | 1.9 times the bare job's; 1.5 |
+| `onsale-15` p99 | 7.29, 7.01, 7.42 | 5.57, 5.73, 6.08 | 0.79; 0.5 |
+| Its CPU | 901, 881, 877 | 734, 737, 740 | 0.84; 0.4 |
+| 256 callers †, thousands/s | 66.6, 66.0, 66.7 | 96.6, 83.0, 87.4 | 1.3; about 2.1 |
+| 4,096 callers, `GOMAXPROCS=1` | 215, 201, 218 | 235, 187, 198 | |
+| The same with 4 † | 319, 311, 318 | 344, 293, 319 | 1.6 times one thread's; 2.5 |
+| The proxy's CPU per id and grant, in the first 2 s of 20,000/s | | 154, 165, 168 | Its code is unchanged |
+
+The [concurrent copy](commit-path.md) is part of these gains.
+
 ## What is left
 
-Timers inside the nodes of the last row, as p50 and p99 in µs, in the median run:
+Timers inside the nodes with two threads and a disk thread, as p50 and p99 in µs, in the median run:
 
 | Step | `light-load` | `onsale-15` |
 | --- | --- | --- |
