@@ -7,9 +7,9 @@ const directFlags = 0
 
 type asyncWriter struct{}
 
-func newAsyncWriter() *asyncWriter            { return nil }
-func (*asyncWriter) close() error             { return nil }
-func (*asyncWriter) submit(durableWrite) bool { return false }
+func newAsyncWriter() *asyncWriter           { return nil }
+func (*asyncWriter) close() error            { return nil }
+func (*asyncWriter) submit(*writeGroup) bool { return false }
 
 // IsCached is false, because only Linux can tell.
 func IsCached(File, int64) bool { return false }
