@@ -73,6 +73,10 @@ That run also visited 26 million waiters for 329,000 requests, since each advanc
 A node uses about a core at any of these rates, since its batches shrink to fill the time. The waits of ordinary attempts have two parts. Their p99 is 12 to 25 in the first seconds, from
 the commit path. It then rises to 70 to 90, as over 1% of them need another site: at 80%, a section of 150 has six seats in each site, and an order takes up to six.
 
+A second series, whose figures are in [the performance page](../docs/performance.md#the-record-on-sale), ended the generator's idle goroutines. Its lag at 50,000 attempts/s fell from 150 to 9 and 19 ms, and the
+ordinary p99 from 203 to 91 and 95. The nodes changed too: they still varied their thread count with the load, which was then removed, and may explain the p99 of 600 ms in the first two seconds at 75,000.
+The host withheld 5 to 81 CPU-seconds per run. A response at 75,000 costs 197 µs, and the slow seconds are those in which holds begin to expire.
+
 **The 30-minute part has no valid waits.** It ran without reads, on a machine with a load average of 230. At the target's 7,500 attempts/s on 15 nodes, each got a fifth of a core, and the run was stopped after
 13 minutes, 78 failures and 5.2 million attempts. The data directories then held 2.9 GB in all and up to 346 MB each, and a node had up to 263 MB resident. Restarted nodes led a shard again 3 to 5.5 s after they began to serve.
 One change of an off-site copy's holder copied a whole log of 60 MB again.
