@@ -106,3 +106,30 @@ Saving the list of lease holders lazily would remove at most 8% of the row write
 3. **The cost of 40 shards per site.** A cart's add-on is then nearly always at another broker, and batches are smaller. The simulator needed ten times the fsyncs, at a 40th of the load.
 4. **Whether the read tables keep up** with 130,000 changing pools and 200 followers, and what a million TLS requests a second cost on a real network.
 5. **The p99.9 under failures.** One node of 15 is a third of its site. One of 200 is a 40th.
+
+## Separate machines
+
+200 two-core and 24 eight-core virtual machines ran `bd2e12b3` for 20 minutes, with one cluster for all runs. [The manual](../docs/performance.md#the-record-on-sale) has five of the six. In their order, with waits in ms:
+
+| Run | Attempts/s; reads/s | Pools in the cluster | Ordinary p99: all; hot site | Elections | Packets; fsyncs per response | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 100,000; 100,000 | 13,000 | 782; 2,638 | 190 | 3.2; 0.84 | **Fails "no false sold_out"** |
+| 2 | 100,000; 0 | 26,000 | 156; 113 | 16 | 3.4; 1.10 | Passes |
+| 3 | 100,000; 100,000 | 52,000 | 713; 4,014 | 186 | 3.2; 0.87 | Passes, with late expiries allowed |
+| 4 | 100,000; 0, with failures | 52,000 | 133; 131 | 30 | 3.4; 1.09 | The same |
+| 5 | 300,000; 0 | 221,000 | 2,081; 5,439 | 101 | 1.5; 0.30 | The same |
+| 6 | 1,000,000; 0 | 221,000 | 69,206; 79,692 | 176 | 0.55; 0.08 | The same, for 33 million ids |
+
+**The failure of run 1 is probably a late expiry, and that is not proven.** Without faults the checker takes each hold for expired 2 s after its time. It reported seven refusals of one floor between 16.1 and 16.4 s,
+while at least 2 of its 10,000 seats had to be free. That bound was met only by such assumed expiries or by reads, which the summaries do not tell apart. By the acknowledged grants, 18 seats were missing from 15.2 to 16.5 s and were
+sold again by 18.4 s, and tries got `rights_unreachable` from 15 to 17 s. That fits a shard or a broker that was stalled for over 2 s. Run 3 repeated the load with late expiries allowed, and passed.
+
+The answers to the questions:
+
+1. In run 2 the hot site's ordinary p99 was 1.5 times the floor's, which was 72 to 126 by load machine and 76 in the median. Both mostly measure the hosts: the network's tunnel also took about half as much CPU as the node.
+2. The hot site does not keep up. At the full load its last call ended after 104 s, and those of the other sites after 54 to 63. The cluster recovered by itself.
+3. A response costs 657 µs at 500 attempts/s per node, and 186 at saturation. In one node's profile of run 2, system calls had 33%, the advance of pools 16%, and applying entries 8%.
+4. The read tables do not keep up even at a tenth. Nine of the hot site's 40 nodes had become [aggregators](availability-tables.md), and spent 18 to 50% of their CPU on pages.
+5. With one machine failing every 10 s, the p99.9 was 774.
+
+Creating 130,000 pools took 126 s from one machine, and auditing them 64 s.
