@@ -119,6 +119,38 @@ Reading single pools from all shards while the table loads was rejected. For a c
 | Divide the pools among eight aggregators | Each node still copies every row, and polls eight times as often |
 | Copy only the rows that a node reads | The right direction: a node would get 650,000 rows a second to serve 5,000 reads. But each row then needs its own age, and messages follow the reads again |
 
+## Slow aggregators multiplied
+
+`workloads/record-burst.json` ran at scale 0.1 on 200 separate two-core machines in five sites, whose hosts withheld up to 50% of the CPU time:
+100,000 holds/s on 13,000 of 52,000 pools.
+
+| | No reads | 100,000 reads/s |
+| --- | --- | --- |
+| Ordinary p99, ms | 156 | 782 |
+| Elections | 16 | 190 |
+| Reads | | p50 of 6 s; half incomplete |
+
+Nine of the hot site's 40 nodes (0, 1, 13, 14, 15, 26, 27, 28, 39) spent 18 to 50% of their CPU in `applyPage`, with 260 to 440 MB resident. The other 31 spent about 4%,
+with 170 MB. Those nine match the three replicas of each of the three candidates: followers had moved to every candidate, and elections had moved each candidate to its other replicas.
+
+| Mechanism | Change |
+| --- | --- |
+| A poll that took 1 s (1.5 s between sites) was discarded, and its follower moved on. That cost a snapshot, and a cold candidate loaded everything. No follower ever moved back | A candidate that has responded is left only when the router reports it as unreachable, which takes about 1 s. A late page is applied |
+| The timeout also marked the source as failing | A timer does that, and the request continues |
+| Audits shared the table's selector, so an audit's timeout moved the table too. Three refusals moved a node to another site | The table has its own selectors, and a refusal counts for nothing |
+| 64 reads could wait for a lagging table. The generator has about 9 connections per node, so all of them waited, and the other reads queued behind them | One waits while pages arrive stale, and none once the figures are 2 s old |
+
+`TestSlownessStartsNoAggregatorAndNoSnapshot` delays each response by 2.5 s for 20 s, with ten followers in five sites. Before, all 15 candidates ran, and about 1,230 snapshots
+were sent and mostly discarded. Now 5 run, and send none. **The run on 200 machines was not repeated**, so the gain for buyers is not measured.
+
+| Option | Verdict |
+| --- | --- |
+| No read waits while pages arrive stale | Rejected: with round trips near 1 s, no status would ever be complete |
+| Also wait for the late page of a shard | Not built. A slow shard would alternate between failing and current, and each change rewrites all its rows |
+| No timeout for a candidate's first response either | Rejected: a cold node must respond within 3 s while its site hangs. Slowness during a first load can thus still start all three candidates |
+
+Still open: an election moves an aggregator to a cold node, followers stay where a false report of unreachability has sent them, and the router's repeat of a slow poll builds its page again.
+
 ## What went wrong
 
 - The attempt rate decays exponentially, so a pool with one sale was still sent as changed 30 s later, with a rate of 1e-43. Rates under 0.1 are now 0.

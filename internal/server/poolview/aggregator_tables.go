@@ -63,7 +63,8 @@ func newClusterTable(backend *MapTracker, ownSiteIndex int, ownSite *Table) *Tab
 			if index != ownSiteIndex {
 				selector := newAggregatorSelector(cluster, index)
 				added.fetch = func(since protocol.ChangePosition) *protocol.ChangePage {
-					return selector.fetchChanges(backend, remoteChangesTimeout, protocol.Query{Since: &since})
+					page, _ := selector.fetchChanges(backend, remoteChangesTimeout, protocol.Query{Since: &since})
+					return page
 				}
 			}
 			table.sources = append(table.sources, added)

@@ -6,11 +6,16 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// aggregatorCandidateCount bounds a site's active aggregators, and the shards probed while it is down.
-const aggregatorCandidateCount = 3
+const (
+	// aggregatorCandidateCount bounds a site's active aggregators, and the shards probed while it is down.
+	aggregatorCandidateCount = 3
+	// followedAggregatorTimeout lets the router end the request, and thus tell a slow shard from an unreachable one.
+	followedAggregatorTimeout = 2 * timing.NodeCallTimeout
+)
 
 // aggregatorSelector names the shard whose leader sums a site. It starts with the site's last shard, since the
 // first ones are its brokers and decide most requests, and moves to the next candidate after a failure. Candidates
@@ -18,6 +23,8 @@ const aggregatorCandidateCount = 3
 type aggregatorSelector struct {
 	siteIndex, shardCount int
 	failureCount          atomic.Int64
+	// hasResponded is set once the current candidate has responded to fetchChanges.
+	hasResponded atomic.Bool
 }
 
 func newAggregatorSelector(cluster *topology.Cluster, siteIndex int) *aggregatorSelector {
@@ -28,19 +35,33 @@ func newAggregatorSelector(cluster *topology.Cluster, siteIndex int) *aggregator
 func (selector *aggregatorSelector) selectShard() (shard topology.ShardID, recordFailure func()) {
 	failureCount := selector.failureCount.Load()
 	offset := int(failureCount%aggregatorCandidateCount) * selector.shardCount / aggregatorCandidateCount
-	recordFailure = func() { selector.failureCount.CompareAndSwap(failureCount, failureCount+1) }
+	recordFailure = func() {
+		if selector.failureCount.CompareAndSwap(failureCount, failureCount+1) {
+			selector.hasResponded.Store(false)
+		}
+	}
 	return topology.MakeShardID(selector.siteIndex, selector.shardCount-1-offset), recordFailure
 }
 
-// fetchChanges reads a table of the current candidate. A refusal keeps the candidate, since a snapshot would add to the load.
-func (selector *aggregatorSelector) fetchChanges(backend *MapTracker, timeout time.Duration, query protocol.Query) *protocol.ChangePage {
+// fetchChanges reads a table of the current candidate. A move costs a snapshot and starts another aggregator, so it leaves
+// a candidate that has responded only if that is unreachable, and never after a timeout or a refusal.
+func (selector *aggregatorSelector) fetchChanges(backend *MapTracker, firstResponseTimeout time.Duration, query protocol.Query) (page *protocol.ChangePage, hasFailed bool) {
 	shard, recordFailure := selector.selectShard()
 	query.Shard = shard
-	response := executeWithin(backend, timeout, protocol.Request{Operation: protocol.OperationReadSite, Query: &query})[0]
-	if response.Code != protocol.CodeOK && response.Code != protocol.CodeOverloaded {
-		recordFailure()
+	timeout, isFollowed := firstResponseTimeout, selector.hasResponded.Load()
+	if isFollowed {
+		timeout = followedAggregatorTimeout
 	}
-	return getChanges(response)
+	response := executeWithin(backend, timeout, protocol.Request{Operation: protocol.OperationReadSite, Query: &query})[0]
+	switch {
+	case response.Code == protocol.CodeOK:
+		selector.hasResponded.Store(true)
+	case response.Code == protocol.CodeOverloaded, response.Code == protocol.CodeTimeout && isFollowed:
+	default:
+		recordFailure()
+		return nil, true
+	}
+	return getChanges(response), false
 }
 
 // makeSiteRequests returns one request per site, for executeAtSites.

@@ -17,7 +17,7 @@ type pollPolicy struct {
 	idleTimeout time.Duration
 	// maxRequestCount bounds the requests in progress. With several, a long round trip adds to the age only once.
 	maxRequestCount int
-	// A source is failing once its requests have failed for failureTimeout, or maxLoadAttempts times while the table loads.
+	// A source is failing once its requests have failed or been pending for failureTimeout, or have failed maxLoadAttempts times while the table loads.
 	failureTimeout  time.Duration
 	maxLoadAttempts int
 }
@@ -56,10 +56,21 @@ func (table *Table) startPoll(polled *source) {
 	}
 	polled.requestCount++
 	since, snapshotCount, sentAt := polled.position, polled.snapshotCount, time.Now()
-	go func() {
-		page := polled.fetch(since)
+	isPending := true
+	failureTimer := time.AfterFunc(table.policy.failureTimeout, func() { // The request continues, and its page still counts.
 		table.mutex.Lock()
 		defer table.mutex.Unlock()
+		if isPending && !sentAt.Before(polled.lastSentAt) {
+			table.setLoaded(polled, true)
+			table.updateCoverage()
+		}
+	})
+	go func() {
+		page := polled.fetch(since)
+		failureTimer.Stop()
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		isPending = false
 		polled.requestCount--
 		switch {
 		case sentAt.Before(polled.lastSentAt) || snapshotCount != polled.snapshotCount: // Another response has overtaken this one.

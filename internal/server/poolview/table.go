@@ -52,6 +52,8 @@ type Table struct {
 	completeAt time.Time
 	// isLoaded is set if it is for every source.
 	isLoaded bool
+	// isLagging is set if a responding site was already stale at the last response, so that every read would wait.
+	isLagging bool
 	// updated is closed and replaced after each response.
 	updated chan struct{}
 }
@@ -125,7 +127,7 @@ func (table *Table) runPollLoop() {
 // updateCoverage requires the mutex.
 func (table *Table) updateCoverage() {
 	table.coverage, table.isLoaded = table.coverSources(), true
-	table.completeAt = table.coverage.getCompleteTime()
+	table.completeAt, table.isLagging = table.coverage.getCompleteTime(), table.coverage.isAwaitingReading(GetOldestCompleteTime())
 	for _, source := range table.sources {
 		table.isLoaded = table.isLoaded && source.isLoaded
 	}
@@ -164,8 +166,22 @@ func (table *Table) waitForReading(notBefore, deadline time.Time) {
 		return
 	}
 	defer table.waiterCount.Add(-1)
-	if table.waiterCount.Add(1) <= maxWaiterCount || awaitsOwnWrite {
+	if table.waiterCount.Add(1) <= table.getWaiterLimit(notBefore) || awaitsOwnWrite {
 		table.waitUntil(time.Now().Add(min(statusTimeout, time.Until(deadline))), func() bool { return !table.coverage.isAwaitingReading(notBefore) })
+	}
+}
+
+// getWaiterLimit keeps the lag of the table from becoming the latency of every read.
+func (table *Table) getWaiterLimit(notBefore time.Time) int64 {
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	switch {
+	case table.coverage.isAwaitingReading(notBefore.Add(-statusTimeout)): // The wait would time out.
+		return 0
+	case table.isLagging: // A lone caller still gets complete figures from distant sites.
+		return 1
+	default:
+		return maxWaiterCount
 	}
 }
 

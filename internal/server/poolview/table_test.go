@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 func (cluster *testCluster) createPools(count int) (names []string) {
@@ -302,17 +303,20 @@ func TestUnknownNamesCauseBoundedLookups(t *testing.T) {
 	})
 }
 
+// Shard 0 is the view's aggregator, which then sends no page. Without any other shard, pages arrive stale.
 func TestFewReadsWaitForALaggingTable(t *testing.T) {
-	runOnCluster(t, 1, func(t *testing.T, cluster *testCluster) {
-		cluster.createPool("show", 10)
-		view := cluster.newView(0)
-		view.GetPool("show")
-		cluster.setUnreachable(cluster.selectRemoteShard("show", 0), true)
-		time.Sleep(maxStaleness)
-		if codeCounts, waiterCount := readConcurrently(view, "show", 500); codeCounts[protocol.CodeOK] != 500 || waiterCount != maxWaiterCount {
-			t.Errorf("got codeCounts=%v and waiterCount=%d", codeCounts, waiterCount)
-		}
-	})
+	for siteIndex, expectedCount := range []int{maxWaiterCount, 1} {
+		runOnCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+			cluster.createPool("show", 10)
+			view := cluster.newView(0)
+			view.GetPool("show")
+			cluster.setUnreachable(topology.MakeShardID(siteIndex, 0), true)
+			time.Sleep(maxStaleness)
+			if codeCounts, waiterCount := readConcurrently(view, "show", 500); codeCounts[protocol.CodeOK] != 500 || waiterCount != expectedCount {
+				t.Errorf("siteIndex=%d: got codeCounts=%v and waiterCount=%d, expected %d", siteIndex, codeCounts, waiterCount, expectedCount)
+			}
+		})
+	}
 }
 
 func TestFirstStatusTakesAtMostThreeSecondsWhileASiteHangs(t *testing.T) {

@@ -35,12 +35,13 @@ const (
 // View is one node's view of all pools. It is safe for concurrent use.
 type View struct {
 	backend *MapTracker
-	// selectors is indexed by site. A stored slice is immutable.
+	// selectors are those of audits, by site. A stored slice is immutable.
 	selectors  atomic.Pointer[[]*aggregatorSelector]
 	auditLimit readLimit
 
 	table *Table
-	// Only fetchChanges uses these.
+	// Only fetchChanges uses these. It has its own selectors, by site, so that a slow audit causes no snapshot.
+	tableSelectors                                               []*aggregatorSelector
 	ownSiteIndex, followedSiteIndex, failureCount, fallbackCount int
 	originLookups                                                *rate.Limiter
 	// createdPools is the set of the pools that this node has created within maxStaleness.
@@ -78,17 +79,23 @@ func (view *View) getSelectors(cluster *topology.Cluster) []*aggregatorSelector 
 // fetchChanges reads an aggregator of this node's site. If all of those fail it follows another site, until that one
 // has a current reading of this site.
 func (view *View) fetchChanges(since protocol.ChangePosition) *protocol.ChangePage {
-	selectors := view.getSelectors(view.backend.Backend.GetCluster())
-	selector := selectors[view.followedSiteIndex%len(selectors)]
-	page := selector.fetchChanges(view.backend, siteTimeout, protocol.Query{Since: &since, SumsAllSites: true})
-	if page == nil {
-		view.failureCount++
+	cluster := view.backend.Backend.GetCluster()
+	for len(view.tableSelectors) < len(cluster.Sites) {
+		view.tableSelectors = append(view.tableSelectors, newAggregatorSelector(cluster, len(view.tableSelectors)))
+	}
+	selectors := view.tableSelectors[:len(cluster.Sites)]
+	selector, sentAt := selectors[view.followedSiteIndex%len(selectors)], time.Now()
+	page, hasFailed := selector.fetchChanges(view.backend, siteTimeout, protocol.Query{Since: &since, SumsAllSites: true})
+	if hasFailed {
+		view.failureCount += max(int(time.Since(sentAt)/siteTimeout), 1) // A late failure has used the time of other candidates.
 		if view.followedSiteIndex != view.ownSiteIndex {
 			view.followedSiteIndex, view.failureCount = view.ownSiteIndex, 0
 		} else if since.Epoch == 0 || view.failureCount >= min(aggregatorCandidateCount, selector.shardCount) { // An empty table has waiting readers.
 			view.followedSiteIndex = (selector.siteIndex + 1 + view.fallbackCount%max(len(selectors)-1, 1)) % len(selectors)
 			view.fallbackCount++
 		}
+	}
+	if page == nil {
 		return nil
 	}
 	view.failureCount = 0
