@@ -77,9 +77,12 @@ A second series, whose figures are in [the performance page](../docs/performance
 ordinary p99 from 203 to 91 and 95. The nodes changed too: they still varied their thread count with the load, which was then removed, and may explain the p99 of 600 ms in the first two seconds at 75,000.
 The host withheld 5 to 81 CPU-seconds per run. A response at 75,000 costs 197 µs, and the slow seconds are those in which holds begin to expire.
 
-**The 30-minute part has no valid waits.** It ran without reads, on a machine with a load average of 230. At the target's 7,500 attempts/s on 15 nodes, each got a fifth of a core, and the run was stopped after
+**The 30-minute part has no valid waits at its full load.** It ran without reads, on a machine with a load average of 230. At the target's 7,500 attempts/s on 15 nodes, each got a fifth of a core, and the run was stopped after
 13 minutes, 78 failures and 5.2 million attempts. The data directories then held 2.9 GB in all and up to 346 MB each, and a node had up to 263 MB resident. Restarted nodes led a shard again 3 to 5.5 s after they began to serve.
 One change of an off-site copy's holder copied a whole log of 60 MB again.
+
+At 1,000 attempts/s on four shows, on the same busy machine, the whole 30 minutes and the expiry of their holds passed every check, with 228 failures. The p99 was 453 with seats and 412 for `sold_out`, and the
+p99.9 of all attempts 778. Sales were 100.10%. No pool stays under 80% for that long. A data directory ended with up to 160 MB, a node had up to 122 MB resident, and a response cost 8.3 rebalancing messages.
 
 With all 130,000 pools and reads, 15 nodes on two shared cores were overloaded and had 99 elections. An audit still took 21 s. The checker reported 54 violations. The three that were examined
 were holds that a read still showed as held over 2 s after their time.
