@@ -226,7 +226,7 @@ func (remote *remote) printResult(document any, tables ...*table) error {
 }
 
 func printJSONLine(output io.Writer, document any) error {
-	line, err := json.Marshal(document)
+	line, err := json.Marshal(document, json.Deterministic(true))
 	if err == nil {
 		_, err = output.Write(append(line, '\n'))
 	}
