@@ -36,6 +36,11 @@ The tail is a call that learns after one round trip that its pool is empty, and 
 Fetching the next pool's units looked like a gain of 47 ms over eight seeds. Over 40 it raised the p90, and gained only together with a wait that leaves the preferred pool's units 50 ms to spare.
 It is in the commit "Fetch the next option's units while a choice waits", and was removed.
 
+## The cost to plain grants
+
+`onsale-15`, cut to 7 s, three alternating runs: p99 4.83, 6.11 and 6.05 ms before, and 5.18, 6.30 and 5.63 after; 816, 865 and 872 µs of CPU per response before, and 815, 859 and 849 after.
+Of 14 simulator seeds without these features, 13 gave the same responses at the same times. The other one's trace first differs in the size of a record log, since a `Sale` has grown by a byte.
+
 ## Mistakes
 
 - The model of parents failed at first. Its release step gave a child's unit to a shard without the parent, which the real handoff does not do.
