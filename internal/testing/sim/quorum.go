@@ -107,7 +107,7 @@ func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 			mayHaveLostRecord := simulator.countNodes(others, func(node *node) bool { return node.hasReplacedDisk || node.isCorrupted }) > 0 ||
 				len(simulator.listUndrainedNodes(0)) < len(simulator.ListSiteNodes(0))
 			return len(others) > 0 && 2*confirmingCount <= len(others) && (!areAllAvailable || confirmingCount == 0 && mayHaveLostRecord) ||
-				simulator.needsStoppedWitnessAfterDrains(id, voters, canConfirm)
+				simulator.needsStoppedWitness(id, voters, canConfirm)
 		}
 		var fullWeight, totalWeight, confirmingCount, missingCount int
 		for siteIndex := range sites {
@@ -128,13 +128,13 @@ func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 	})
 }
 
-// needsStoppedWitnessAfterDrains reports whether a local witness is down, and the others with a record are no majority
-// because drains have selected further ones since the shard's last contact. That takes more than maxFullyInformedSiteSize nodes.
-func (simulator *Simulator) needsStoppedWitnessAfterDrains(id topology.ShardID, voters []topology.NodeID, canConfirm func(*node) bool) bool {
+// needsStoppedWitness reports whether a local witness is down, and the others with a record are no majority of the witnesses.
+// In a site of more than maxFullyInformedSiteSize nodes, most of the nodes can be available meanwhile, because the rest get no report.
+func (simulator *Simulator) needsStoppedWitness(id topology.ShardID, voters []topology.NodeID, canConfirm func(*node) bool) bool {
 	contacted := simulator.getGroup(id).contactedWitnesses
 	witnesses := simulator.listLocalWitnesses(id, voters)
 	wasContacted := func(node *node) bool { return slices.Contains(contacted, node.id) }
-	return len(contacted) == maxFullyInformedSiteSize && simulator.countNodes(witnesses, wasContacted) < len(witnesses) &&
+	return len(contacted) == maxFullyInformedSiteSize &&
 		simulator.countNodes(witnesses, (*node).isAvailable) < len(witnesses) &&
 		2*simulator.countNodes(witnesses, func(node *node) bool { return wasContacted(node) && canConfirm(node) }) <= len(witnesses)
 }
