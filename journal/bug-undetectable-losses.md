@@ -13,6 +13,9 @@ The first must keep selling. Each has an expected failure in `internal/testing/s
 | A vouch after two dead machines | Two voters die before a grant | They commit it without the third, and die |
 | A destroyed site | It is destroyed before a sale, or is only cut off | It is destroyed after the sale |
 
+A model review of the fourth row also lost an acknowledged grant with witnesses: in sites of 4, and of 3 + 3 + 3 nodes, if the grant came just before the failure or the site was then cut off.
+Those witnesses may have seen the moved node's poll, so **that this loss is undetectable is shown only without witnesses**. The simulator's injector excludes it in every layout.
+
 [Restored files](bug-restored-files.md) were in the first row, and are now noticed. What else was considered:
 
 | Idea | Why not |

@@ -74,7 +74,7 @@ func (checker *checker) checkReplayStates(grant *grantHistory) {
 	for _, call := range grant.calls {
 		isRequired := call.IsReplayed && call.IsSuccess() && (call.Operation == record.Grant || call.Operation == record.Confirm || call.Operation == record.Extend)
 		switch {
-		case call.isBeforeUpgrade, checker.hasLosableState(call):
+		case call.isBeforeUpgrade, checker.hasLosableState(call, grant.calls):
 		case call.GrantState == "" && isRequired:
 			checker.addViolation(ReplayState, "a replay lacks the grant's state: %v", call)
 		case call.GrantState != "" && !grant.canHaveState(call.GrantState, call):

@@ -84,7 +84,9 @@ func (checker *checker) checkDeletedEvents(consumer *consumer) {
 		}
 		for _, grant := range pool.grants {
 			isOfSite := strings.HasPrefix(grant.id, "@") && canBeHomeSite(consumer.site, grant.id)
-			isLost := grant.firstGranted != nil && pool.deletionStart < checker.getLossEnd(grant.firstGranted) // A settlement skips a deleted pool's orders.
+			// A settlement skips a deleted pool's orders. Only the loss of the whole cluster takes the copy of a remotely durable one.
+			isLost := grant.firstGranted != nil && pool.deletionStart < checker.getLossEnd(grant.firstGranted) &&
+				(grant.firstGranted.Durability != "remote" || checker.events[record.Loss][0].Description == "")
 			if isOfSite && grant.firstGranted != nil && !isLost && !consumer.deletedGrants[poolGrant{pool.name, grant.id}] {
 				checker.addViolation(Feed, "pool=%s has neither a purged event nor one for %v", pool.name, grant.firstGranted)
 			}

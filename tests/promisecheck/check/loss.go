@@ -47,8 +47,15 @@ func (checker *checker) addLostUnits(sum seriesSum, attempts callList, units int
 }
 
 // hasLosableState reports whether the state beside a replay is unknown before the settlement, or shows an expiry that may be lost.
-func (checker *checker) hasLosableState(call *call) bool {
-	return (call.GrantState == "unknown" || call.GrantState == "expired") && checker.getLossEnd(call) != 0
+// calls are those on the id of replay.
+func (checker *checker) hasLosableState(replay *call, calls callList) bool {
+	isDue := slices.ContainsFunc(calls, func(call *call) bool {
+		return call.Operation == record.Grant && call.TTLMillis > 0 && replay.End >= call.Start+record.Time(call.GetTTL())
+	})
+	isConfirmed := slices.ContainsFunc(calls, func(call *call) bool {
+		return call.Operation == record.Confirm && call.IsSuccess() && call.End < replay.Start
+	})
+	return (replay.GrantState == "unknown" || replay.GrantState == "expired" && isDue && !isConfirmed) && checker.getLossEnd(replay) != 0
 }
 
 // sumLostGrants bounds the units that lost commits gave to unanswered grants, whose repeats were then refused.

@@ -15,6 +15,14 @@ func TestLossExemptsOnlyWhatASettlementCannotRestore(t *testing.T) {
 		return insertCall(startSeconds, excess, 422, `{"code":"release_exceeds_grant"}`)
 	}
 	showState := func(state string) mutation { return func(calls fixture) { calls["replay"].GrantState = state } }
+	showExpiry := func(startSeconds float64) mutation {
+		return func(calls fixture) {
+			replay := *calls["hold"]
+			replay.Start, replay.End = convertSeconds(startSeconds), convertSeconds(startSeconds+0.1)
+			replay.IsReplayed, replay.GrantState = true, "expired"
+			calls["hold replay"] = &replay
+		}
+	}
 	refuseAfterUnanswered := func(startSeconds float64) mutation {
 		grant := makeGrant("unanswered", 3, 0)
 		return combineMutations(moveCall("refusal", 12), insertCall(startSeconds, grant, 0, ""),
@@ -29,7 +37,9 @@ func TestLossExemptsOnlyWhatASettlementCannotRestore(t *testing.T) {
 		"a grant is lost":                           {insertCall(60, makeRequest(record.GetGrant, "sale"), 404, notFoundBody), true},
 		"a sold_out is lost":                        {insertCall(60, makeRequest(record.GetGrant, "refused"), 404, notFoundBody), true},
 		"a closed id is granted":                    {combineMutations(insertCall(10, makeRequest(record.Confirm, "extra"), 404, notFoundBody), insertSale(60, 1)), true},
-		"an expiry is lost":                         {showState("expired"), false},
+		"a sale without a TTL expires":              {showState("expired"), true},
+		"an expiry is lost":                         {showExpiry(14.5), false},
+		"an expiry is early":                        {showExpiry(8), true},
 		"a replay shows a false release":            {showState("released"), true},
 		"a sold_out is false":                       {moveCall("refusal", 12), true},
 		"a read denies a grant":                     {insertCall(12, makeRequest(record.GetGrant, "sale"), 404, notFoundBody), true},

@@ -146,7 +146,7 @@ func (checker *checker) checkOrderHistory(id string, order *orderHistory) {
 		states := order.listStates(call.Start, call.End)
 		isCurrent := slices.ContainsFunc(states, func(state orderState) bool { return state.state == call.GrantState })
 		isRequired := call.IsReplayed && call.IsSuccess() && call.Operation != record.Release && call.Operation != record.Cancel
-		if (isRequired || call.GrantState != "") && !isCurrent && !checker.hasLosableState(call) {
+		if (isRequired || call.GrantState != "") && !isCurrent && !checker.hasLosableState(call, order.calls) {
 			checker.addViolation(ReplayState, "grant_state=%q was not current: %v", call.GrantState, call)
 		}
 	}
