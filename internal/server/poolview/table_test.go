@@ -224,6 +224,8 @@ func TestTableTakesUnder300BytesPerPool(t *testing.T) {
 		table.markAsUsed()
 		time.Sleep(2 * idleTimeout)
 		bytesPerPool := (getHeapBytes() - initialBytes) / poolCount
+		table.mutex.RLock()
+		defer table.mutex.RUnlock()
 		if t.Logf("bytesPerPool=%d", bytesPerPool); bytesPerPool >= 300 || table.rows.byName.Len() != poolCount {
 			t.Errorf("got bytesPerPool=%d for rowCount=%d", bytesPerPool, table.rows.byName.Len())
 		}
