@@ -21,7 +21,7 @@ func TestOrders(t *testing.T) {
 			{"pool create front 3 --parent hall", 0, ""},
 			{"pool create a=b 3 --parent hall", 0, ""},
 			{"pool get front", 0, "PARENT"},
-			{"grant create none 5 --or front --or a=b --min-quantity 2 --id order", 0, "order front 3 granted confirmed 3"},
+			{"grant create none 5 --or front --or a=b --min-quantity 3 --id order", 0, "order front 3 granted confirmed 3"},
 			{"grant create a=b 2", exitRefused, "sold_out in pool=hall"},
 			{"grant create front 1 a=b 1 --or hall", exitFailure, "--or takes"},
 			{"grant create front 1 --min-quantity 0", exitFailure, "--min-quantity=0"},
@@ -80,14 +80,14 @@ func checkOrdersOverHTTP(t *testing.T, url string) {
 	runRemoteSteps(t, []remoteStep{{"events", 0, `"pool":"stalls","quantity":-2,"grant_id":"g","id":"a"`}, {"events", 0, `"pool":"row","quantity":2,"parent":"circle"`}})
 }
 
-// checkLargestChoice uses the longest names, of which only the last exists.
+// checkLargestChoice uses the longest names, of which only the last exists. A lower MinQuantity would make its result depend on the time of a fetch.
 func checkLargestChoice(t *testing.T, url string) {
 	connection, err := client.Connect(t.Context(), client.Config{Endpoints: []string{url}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer connection.Close()
-	request := client.GrantRequest{ID: strings.Repeat(`"`, 255), Reference: strings.Repeat(`"`, 255), Quantity: protocol.MaxUnits, MinQuantity: 1}
+	request := client.GrantRequest{ID: strings.Repeat(`"`, 255), Reference: strings.Repeat(`"`, 255), Quantity: protocol.MaxUnits, MinQuantity: 7}
 	for index := range protocol.MaxChoices {
 		request.AnyOf = append(request.AnyOf, fmt.Sprintf("%s%0193d", request.ID[:62], index))
 	}
