@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,8 +29,9 @@ func (ledger *Ledger) AddHold(id string, record *Record) {
 	entry := makeHoldEntry(id, record)
 	ledger.holds.Insert(entry)
 	ledger.SaveClock()
-	if ledger.poppedHolds[id] == entry.Key {
-		delete(ledger.poppedHolds, id)
+	if index := slices.Index(ledger.poppedHolds[id], entry.Key); index >= 0 {
+		ledger.poppedHolds[id] = slices.Delete(ledger.poppedHolds[id], index, index+1)
+		ledger.poppedRowCount--
 	}
 	ledger.buffer = append(msgp.AppendInt64(ledger.buffer[:0], entry.Rank), record.GetFirstItem().Pool...)
 	ledger.store.PutRow(entry.Key, ledger.buffer)
@@ -66,17 +68,18 @@ func getHoldID(suffix string) string {
 
 // RemoveHold takes an id out of the expiry index. That includes a popped row whose record a deletion has dropped.
 func (ledger *Ledger) RemoveHold(id string, record *Record) {
-	if entry := makeHoldEntry(id, record); entry.Key != ledger.poppedHolds[id] {
+	if entry := makeHoldEntry(id, record); !slices.Contains(ledger.poppedHolds[id], entry.Key) {
 		ledger.removeHoldRow(entry)
 	}
 	ledger.removePoppedHold(id)
 }
 
 func (ledger *Ledger) removePoppedHold(id string) {
-	if key, isPopped := ledger.poppedHolds[id]; isPopped {
-		delete(ledger.poppedHolds, id)
+	for _, key := range ledger.poppedHolds[id] {
 		ledger.store.DeleteRow(key)
+		ledger.poppedRowCount--
 	}
+	delete(ledger.poppedHolds, id)
 }
 
 func (ledger *Ledger) removeHoldRow(entry rowtable.Entry) {
@@ -85,7 +88,7 @@ func (ledger *Ledger) removeHoldRow(entry rowtable.Entry) {
 }
 
 // CountHolds returns the number of holds that have a row, including those whose expiry waits.
-func (ledger *Ledger) CountHolds() int { return ledger.holds.CountEntries() + len(ledger.poppedHolds) }
+func (ledger *Ledger) CountHolds() int { return ledger.holds.CountEntries() + ledger.poppedRowCount }
 
 // GetEarliestExpiry returns the shard time at which PopDueHold next returns a hold, or deadline.Never.
 func (ledger *Ledger) GetEarliestExpiry() time.Duration {
@@ -103,8 +106,8 @@ func (ledger *Ledger) PopDueHold(shardTime time.Duration) (id string, isDue bool
 	}
 	entry, _ := ledger.holds.PopFirst()
 	id = getHoldID(entry.Key[len(holdRowPrefix):])
-	ledger.removePoppedHold(id) // One row suffices for an id that a deletion has left two.
-	ledger.poppedHolds[id] = entry.Key
+	ledger.poppedHolds[id] = append(ledger.poppedHolds[id], entry.Key)
+	ledger.poppedRowCount++
 	return id, true
 }
 

@@ -34,8 +34,9 @@ type Ledger struct {
 	pools map[string]*Pool
 	// holds is a copy of expiryIndex that runs ahead of the committed rows, and lacks the holds that were popped.
 	holds rowtable.Index
-	// poppedHolds has, by id, the row keys that were popped and not yet removed.
-	poppedHolds map[string]string
+	// poppedHolds has, by id, the row keys that were popped and not yet removed. A deletion can leave an id several rows.
+	poppedHolds    map[string][]string
+	poppedRowCount int
 	// unfinishedRows is what remains of a copy of unfinishedIndex.
 	unfinishedRows rowtable.Index
 	results        resultTable
@@ -64,7 +65,7 @@ func Load(store Store) (*Ledger, error) {
 	rows := store.GetRows()
 	ledger := &Ledger{
 		store: store, incarnations: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{},
-		poppedHolds: map[string]string{}, cartReleases: map[string]*CartReleaseRow{}, childRows: map[string]map[string]bool{},
+		poppedHolds: map[string][]string{}, cartReleases: map[string]*CartReleaseRow{}, childRows: map[string]map[string]bool{},
 		holds: rows.GetIndex(expiryIndex).Clone(), unfinishedRows: rows.GetIndex(unfinishedIndex).Clone(),
 	}
 	var firstErr error
