@@ -2,7 +2,7 @@
 
 About 0.5% of new seeds failed a check of progress: 31247, 30239, 30245 and 30091 at `2a274b0`, and 24771 at `5e9fa35`. None gave a wrong response.
 With the changes below, seeds 40000 to 41999 passed in one run. Later, of seeds 100000 to 104999 on three successive builds, only
-[104545](bug-undetectable-losses.md) failed.
+[104545](bug-reverted-move-after-a-vouch.md) failed.
 
 ## A voter without entries looked wiped (31247, 30239)
 

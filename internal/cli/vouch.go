@@ -21,7 +21,8 @@ did not respond. With --site it vouches on every node for every such shard; othe
 (such as fra/0). It succeeds only if it has vouched and those shards then serve.
 
 Risk: if a responding node's data directory was wiped, restored or damaged, acknowledged grants can be lost and
-a pool can be oversold. Bringing the other nodes back is always safe; prefer that.`
+a pool can be oversold. So can a moved node that returns to its former machine: empty that directory first.
+Bringing the other nodes back is always safe; prefer that.`
 
 	nodeViewTimeout   = 2 * time.Second
 	vouchPollInterval = 200 * time.Millisecond

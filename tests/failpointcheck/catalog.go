@@ -151,6 +151,7 @@ var failpoints = []entry{
 	{"disk_not_marked", "replication/shard", "TestLatestDirectoriesReturnInAnyOrder"},
 	{"halt_on_later_evidence", "replication/shard", "TestCommitAfterTheResponsesHaltsNoShard"},
 	{"rows_without_digest", "testing/sim", "TestForkHaltsIfTheLostHistoryOnlyChangedRows"},
+	{"vouched_run_not_witnessed", "testing/sim", "TestWitnessesRevealAMoveThatIsRevertedAfterAVouch"},
 	{"timeout_confirms_watermarks", "testing/sim", "TestMoveRevertedDuringACutSellsNothing"},
 	{"local_witnesses_without_records", "testing/sim", "TestOneSiteOnOldDisksWithAWipedWitnessSellsNothing"},
 	{"outdated_record_counted", "testing/sim", "TestUndrainedWitnessesConfirmNothingWhileTheirSuccessorsAreDown"},

@@ -1,6 +1,8 @@
 // Package group defines the members of a shard's Raft group, the changes between its memberships, and positions in its log.
 package group
 
+import "slices"
+
 //go:generate go tool msgp -file format.go -io=false -tests=false
 //msgp:vartuple Position Membership Run
 //msgp:replace MemberID with:uint64
@@ -39,6 +41,19 @@ type RunTable []Run
 
 // GetID returns the run id of member, or 0.
 func (table RunTable) GetID(member MemberID) uint64 { return table.GetRun(member).ID }
+
+// Merge returns a table with the latest run of each member that newest has not removed.
+func (table RunTable) Merge(runs RunTable, newest *Membership) (merged RunTable, hasChanged bool) {
+	for _, reported := range runs {
+		previous := table.GetRun(reported.Member)
+		reported.ID, reported.RecoveredID = max(reported.ID, previous.ID), max(reported.RecoveredID, previous.RecoveredID)
+		if reported != previous && !newest.HasRemoved(reported.Member) {
+			isObsolete := func(known Run) bool { return known.Member == reported.Member || newest.HasRemoved(known.Member) }
+			table, hasChanged = append(slices.DeleteFunc(slices.Clone(table), isObsolete), reported), true
+		}
+	}
+	return table, hasChanged
+}
 
 // GetRun returns a run without ids for an unknown member.
 func (table RunTable) GetRun(member MemberID) Run {

@@ -73,6 +73,8 @@ type State struct {
 	DiskRunID uint64
 	// RecordedRunID is that of the last recordRecoveredRun.
 	RecordedRunID uint64
+	// VouchDeadline is a Replica.GetClock value while a vouch waits for the witnesses to sync RunID, and otherwise 0.
+	VouchDeadline time.Duration
 	// HasJoinedCreation means that the disk ended a poll before the shard's first entry. It is saved with the runs.
 	HasJoinedCreation bool
 	// JoinedVoters have reported the same.

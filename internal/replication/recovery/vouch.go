@@ -47,6 +47,16 @@ func (s *State) CheckVouch() error {
 	return nil
 }
 
+// IsRunUnannounced reports whether this run is new, and a voter may not have heard of it.
+func (s *State) IsRunUnannounced() bool {
+	return s.Phase == PhasePolling && !s.IsProven && len(s.ListUnresponsiveVoters()) > 0 && !failpoint.IsEnabled("vouched_run_not_witnessed")
+}
+
+// IsVouchDue reports whether every witness has responded since a pending vouch, or VouchDeadline has passed.
+func (s *State) IsVouchDue() bool {
+	return s.VouchDeadline != 0 && (s.haveAllWitnessesResponded() || s.Replica.GetClock() >= s.VouchDeadline)
+}
+
 // IsResponding reports whether id is this replica, or has responded within MaxResponseAge.
 func (s *State) IsResponding(id group.MemberID) bool {
 	return id == s.ID || (s.HasResponded(id) && s.Replica.GetClock()-s.Responses[id].ReceivedAt < MaxResponseAge)

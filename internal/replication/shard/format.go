@@ -59,6 +59,8 @@ type witnessRecord struct {
 	// Displaced is the record that a passed-on one has replaced, until a leader has found its own history to cover it.
 	Displaced      *recovery.Evidence
 	RecoveryNumber uint32
+	// VouchedRuns holds the runs that a vouch has hidden from a voter. It can be set while Evidence is zero.
+	VouchedRuns group.RunTable
 	// savedAt is a ReplicaManager.clock value, or 0 for a record that an earlier process saved.
 	savedAt time.Duration `msg:"-"`
 }

@@ -590,8 +590,8 @@ func (z *watermark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *witnessRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o, err = z.Evidence.MarshalMsg(o)
 	if err != nil {
@@ -613,6 +613,11 @@ func (z *witnessRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, z.RecoveryNumber)
+	o, err = z.VouchedRuns.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "VouchedRuns")
+		return
+	}
 	return
 }
 
@@ -705,6 +710,14 @@ func (z *witnessRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.VouchedRuns.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VouchedRuns")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -725,6 +738,6 @@ func (z *witnessRecord) Msgsize() (s int) {
 	} else {
 		s += z.Displaced.Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + z.VouchedRuns.Msgsize()
 	return
 }

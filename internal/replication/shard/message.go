@@ -99,6 +99,8 @@ type witnessMessage struct {
 	CheckedRecords recovery.RecordPrefix
 	// Displaced is witnessRecord.Displaced in a response. A leader whose history covers it sends it back, which deletes it.
 	Displaced *recovery.Evidence
+	// VouchedRuns is added to witnessRecord.VouchedRuns in a request, and is that table in a response.
+	VouchedRuns group.RunTable
 }
 
 // bootstrapMessage asks a node to create its shards, or is the response with the state of each.

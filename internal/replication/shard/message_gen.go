@@ -1287,8 +1287,8 @@ func (z *raftMessage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *witnessMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBool(o, z.IsResponse)
 	o = msgp.AppendBool(o, z.IsDeselected)
 	o = msgp.AppendBool(o, z.HasNoRecord)
@@ -1316,6 +1316,11 @@ func (z *witnessMessage) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Displaced")
 			return
 		}
+	}
+	o, err = z.VouchedRuns.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "VouchedRuns")
+		return
 	}
 	return
 }
@@ -1404,6 +1409,14 @@ func (z *witnessMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.VouchedRuns.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VouchedRuns")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1424,5 +1437,6 @@ func (z *witnessMessage) Msgsize() (s int) {
 	} else {
 		s += z.Displaced.Msgsize()
 	}
+	s += z.VouchedRuns.Msgsize()
 	return
 }

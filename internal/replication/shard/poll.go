@@ -71,6 +71,9 @@ func (r *replica) sendPolls() {
 
 func (r *replica) sendWitnessRequest(to topology.NodeID, request witnessMessage) {
 	request.Nonce = r.recovery.WitnessNonce
+	if r.recovery.VouchDeadline != 0 {
+		request.VouchedRuns = group.RunTable{{Member: r.id, ID: r.recovery.RunID}}
+	}
 	r.manager.sendEnvelope(to, &envelope{Shard: r.shard, Witness: &request})
 }
 
@@ -125,6 +128,7 @@ func (r *replica) receivePollResponse(received *envelope) {
 }
 
 func (r *replica) receiveWitnessResponse(from topology.NodeID, response *witnessMessage) {
+	r.learnRuns(response.VouchedRuns)
 	if response.Nonce != r.recovery.WitnessNonce && !failpoint.IsEnabled("witness_poll_without_nonce") {
 		return
 	}

@@ -41,6 +41,7 @@ func (r *replica) beginRecovery() {
 // is unreachable if its only holder has lost an unacknowledged suffix since.
 func (r *replica) completePollRound() {
 	r.restartSupersededRun()
+	r.completeVouch()
 	switch r.recovery.Decide() {
 	case recovery.OutcomeWait:
 	case recovery.OutcomePollAgain:
@@ -58,7 +59,7 @@ func (r *replica) adoptResponses(longest group.Position) {
 	for _, response := range r.recovery.Responses { // Computes a maximum, so the order is irrelevant.
 		highestTerm = max(highestTerm, response.Term)
 	}
-	r.recovery.IsComplete = true
+	r.recovery.IsComplete, r.recovery.VouchDeadline = true, 0
 	wasPolling := r.recovery.Phase == recovery.PhasePolling
 	if wasPolling {
 		if r.recovery.HasEmptyDisk(r.id) && r.recovery.Newest.HasVoter(r.id) {

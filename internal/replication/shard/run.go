@@ -16,7 +16,7 @@ import (
 
 // beginRun discards the proof, if there is one, and starts a run that is later than previousID.
 func (r *replica) beginRun(previousID uint64) {
-	r.recovery.IsProven, r.watermark = false, watermark{}
+	r.recovery.IsProven, r.recovery.VouchDeadline, r.watermark = false, 0, watermark{}
 	r.recovery.RunID = (previousID>>32+1)<<32 | uint64(r.manager.config.Random.Uint32())
 	r.mergeRuns(group.Run{Member: r.id, ID: r.recovery.RunID})
 	r.beginPollRound()
@@ -28,17 +28,8 @@ func (r *replica) beginRun(previousID uint64) {
 
 // mergeRuns keeps the latest run of each member. The next log record saves the result.
 func (r *replica) mergeRuns(runs ...group.Run) (hasChanged bool) {
-	for _, reported := range runs {
-		previous := r.recovery.Runs.GetRun(reported.Member)
-		reported.ID, reported.RecoveredID = max(reported.ID, previous.ID), max(reported.RecoveredID, previous.RecoveredID)
-		if reported != previous && !r.recovery.Newest.HasRemoved(reported.Member) {
-			isObsolete := func(known group.Run) bool {
-				return known.Member == reported.Member || r.recovery.Newest.HasRemoved(known.Member)
-			}
-			r.recovery.Runs = append(slices.DeleteFunc(slices.Clone(r.recovery.Runs), isObsolete), reported)
-			r.hasUnsavedMembers, hasChanged = true, true
-		}
-	}
+	r.recovery.Runs, hasChanged = r.recovery.Runs.Merge(runs, &r.recovery.Newest)
+	r.hasUnsavedMembers = r.hasUnsavedMembers || hasChanged
 	return hasChanged
 }
 

@@ -9,7 +9,7 @@ import (
 
 // Vouch ends a recovering replica's wait for unresponsive voters or witnesses, on the operator's word that they know
 // of nothing which the responding voters lack. If they do, those batches are lost. It returns an error, and changes
-// nothing, if the responding voters could not elect a leader.
+// nothing, if the responding voters could not elect a leader. The wait can end up to recovery.WitnessTimeout later.
 func (m *ReplicaManager) Vouch(shard topology.ShardID) error {
 	r := m.findReplica(shard)
 	if r == nil || r.recovery.Phase > recovery.PhaseDiverged {
@@ -19,8 +19,31 @@ func (m *ReplicaManager) Vouch(shard topology.ShardID) error {
 		return m.wrapShardError(shard, err)
 	}
 	r.logger.Warn("an operator vouched for this disk", "problem", r.describeProblem())
-	r.adoptResponses(r.recovery.FindLongestLog(r.recovery.IsResponding))
+	switch {
+	case !r.recovery.IsRunUnannounced():
+		r.adoptResponses(r.recovery.FindLongestLog(r.recovery.IsResponding))
+	case r.recovery.VouchDeadline == 0:
+		// Only the responses to the new nonce show that a witness has synced the run.
+		r.recovery.VouchDeadline, r.recovery.WitnessNonce = m.clock+recovery.WitnessTimeout, m.config.Random.Uint64()
+		clear(r.recovery.WitnessHasRecord)
+		r.sendPolls()
+		r.completeVouch()
+	}
 	return nil
+}
+
+// completeVouch ends the poll once the witnesses have synced this run in place of the unresponsive voters. Such a voter
+// would otherwise accept the stale watermark of a machine that this node has left.
+func (r *replica) completeVouch() {
+	if !r.recovery.IsVouchDue() {
+		return
+	}
+	r.recovery.VouchDeadline = 0
+	if err := r.checkVouch(); err != nil {
+		r.logger.Warn("the vouch is void", "error", err)
+		return
+	}
+	r.adoptResponses(r.recovery.FindLongestLog(r.recovery.IsResponding))
 }
 
 func (r *replica) checkVouch() error {

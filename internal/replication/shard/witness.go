@@ -133,6 +133,10 @@ func (m *ReplicaManager) serveWitnessRequest(from topology.NodeID, shard topolog
 		record.Displaced = nil
 		m.replaceWitnessRecord(record)
 	}
+	if merged, hasChanged := record.VouchedRuns.Merge(request.VouchedRuns, &record.Evidence.Membership); hasChanged {
+		record.Shard, record.VouchedRuns = shard, merged
+		m.replaceWitnessRecord(record)
+	}
 	hasRecord := known.Committed.Index > 0 && (!record.IsOutdated || failpoint.IsEnabled("outdated_record_counted"))
 	if hasRecord && record.savedAt == 0 { // The record is as old as the node's replicas.
 		hasRecord = !slices.ContainsFunc(m.replicas, func(r *replica) bool {
@@ -148,6 +152,7 @@ func (m *ReplicaManager) serveWitnessRequest(from topology.NodeID, shard topolog
 	}
 	response := &envelope{Shard: shard, Witness: &witnessMessage{
 		IsResponse: true, IsDeselected: m.isDeselected(shard), HasNoRecord: !hasRecord, Nonce: request.Nonce, Evidence: known, Displaced: record.Displaced,
+		VouchedRuns: record.VouchedRuns,
 	}}
 	if m.witness.writtenOffset <= m.log.durableOffset || failpoint.IsEnabled("witness_responds_before_fsync") {
 		m.storeDurableWitnessWatermarks()

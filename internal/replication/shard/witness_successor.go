@@ -35,7 +35,7 @@ func (m *ReplicaManager) planSuccessions() (changed []witnessRecord) {
 			record.Selection = selection
 			changed = append(changed, *record)
 		}
-		if len(record.Selection) == 0 || record.IsOutdated {
+		if len(record.Selection) == 0 || record.IsOutdated || record.Evidence.Committed.Index == 0 {
 			continue
 		}
 		current := recovery.SelectRemoteWitnesses(m.config.Cluster, record.Shard, m.config.Node.GetSiteIndex())
@@ -59,7 +59,7 @@ func (m *ReplicaManager) sendSuccessions() {
 	m.witness.nextSuccession = m.clock + reportInterval/2
 	for _, record := range m.witness.records {
 		if successor, found := m.witness.successors[record.Shard]; found {
-			m.sendEnvelope(successor, &envelope{Shard: record.Shard, Witness: &witnessMessage{Evidence: record.Evidence}})
+			m.sendEnvelope(successor, &envelope{Shard: record.Shard, Witness: &witnessMessage{Evidence: record.Evidence, VouchedRuns: record.VouchedRuns}})
 		}
 	}
 }

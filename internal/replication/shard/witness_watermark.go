@@ -63,7 +63,7 @@ func (m *ReplicaManager) loadWatermarkEvidence(shard topology.ShardID) recovery.
 // checkWitnessWatermarks runs at the start, after every other check of the disk, and for the shards that a new layout adds.
 func (m *ReplicaManager) checkWitnessWatermarks(shards []topology.ShardID) {
 	for _, record := range slices.Clone(m.witness.records) {
-		if slices.Contains(shards, record.Shard) {
+		if slices.Contains(shards, record.Shard) && record.Evidence.Committed.Index > 0 {
 			m.checkWitnessWatermark(record)
 		}
 	}

@@ -56,6 +56,23 @@ func (simulator *Simulator) trackCommit(id topology.ShardID, index uint64) {
 	})
 }
 
+// trackVouch lists the site's nodes that are no voters, and the first witness in each other site.
+func (simulator *Simulator) trackVouch(vouched topology.NodeID, id topology.ShardID) {
+	witnesses := simulator.listLocalWitnesses(id, append(slices.Concat(simulator.listVoterSets(id)...), vouched))
+	for siteIndex := range simulator.cluster.LimitToMapVersion(simulator.cluster.GetShardMapVersion(id)).Sites {
+		if siteIndex != id.GetSiteIndex() {
+			witnesses = append(witnesses, simulator.listFirstUndrainedNodes(siteIndex, id, 1)...)
+		}
+	}
+	var processes []*process
+	for _, witness := range witnesses {
+		if running := simulator.nodes[witness].process; running != nil && simulator.nodes[vouched].process.isFaultFree() {
+			processes = append(processes, running)
+		}
+	}
+	simulator.nodes[vouched].vouchWitnesses = append(simulator.nodes[vouched].vouchWitnesses, processes)
+}
+
 // isOmittedFromReports is true for a drained node of the shard's site that maxFullyInformedSiteSize others precede.
 // Undrained nodes come first.
 func (simulator *Simulator) isOmittedFromReports(nodeID topology.NodeID, id topology.ShardID) bool {
@@ -150,6 +167,11 @@ func (simulator *Simulator) updateContacts() {
 	for _, node := range simulator.nodes { // The order has no effect.
 		if node.process != nil {
 			node.process.wasFaultFree = node.process.isFaultFree()
+		}
+		for index, witnesses := range node.vouchWitnesses {
+			node.vouchWitnesses[index] = slices.DeleteFunc(witnesses, func(witness *process) bool {
+				return !witness.isFaultFree() || simulator.network.hasFault(node.id, witness.node.id)
+			})
 		}
 	}
 	for _, tracked := range simulator.contacts {

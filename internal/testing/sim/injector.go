@@ -17,6 +17,8 @@ type faultInjector struct {
 	endAt     time.Duration
 	plan      *runPlan
 	faults    []choice
+	// suspendedUntil delays every scheduled action.
+	suspendedUntil time.Duration
 	// damagedNodes holds, by site index, the node whose disk has last lost data.
 	damagedNodes map[int]damage
 	// siteRestores holds the copies that checkSiteRestore puts back.
@@ -74,7 +76,13 @@ func (injector *faultInjector) scheduleFault() {
 // schedule drops an action that would run after the end, when Heal undoes every fault.
 func (injector *faultInjector) schedule(delay time.Duration, action func()) {
 	if injector.simulator.now+delay < injector.endAt {
-		injector.simulator.Schedule(delay, action)
+		injector.simulator.Schedule(delay, func() {
+			if remaining := injector.suspendedUntil - injector.simulator.now; remaining > 0 {
+				injector.schedule(remaining, action)
+			} else {
+				action()
+			}
+		})
 	}
 }
 
@@ -263,15 +271,26 @@ func (injector *faultInjector) moveNodeAndBack() {
 	injector.simulator.Start(id)
 }
 
-// moveNode reboots the former machine if the node has accepted a vouch since the move. Only that can hide the move from
-// a voter: see TestAssumptionRevertedMoveAfterAVouch.
+// moveNode omits the loss of TestRevertedMoveWithoutAReachableWitnessEqualsARestart. After a vouch, it either delays
+// further faults until a witness of that vouch has had time to respond, or else reboots the former machine.
 func (injector *faultInjector) moveNode(id topology.NodeID) (moveBack func()) {
-	node := injector.simulator.nodes[id]
-	vouchCount, restore := node.vouchCount, injector.simulator.MoveToNewMachine(id)
+	simulator, node := injector.simulator, injector.simulator.nodes[id]
+	vouchCount, restore := len(node.vouchWitnesses), simulator.MoveToNewMachine(id)
 	return func() {
-		if restore(); node.vouchCount > vouchCount {
-			node.recordBoot()
+		restore()
+		vouches := node.vouchWitnesses[vouchCount:]
+		if len(vouches) == 0 {
+			return
 		}
+		if !slices.ContainsFunc(vouches, func(witnesses []*process) bool { return len(witnesses) == 0 }) && simulator.now+witnessDelay < injector.endAt {
+			if simulator.Start(id); node.process != nil && node.process.isFaultFree() {
+				simulator.statistics["event: move reverted after a vouch"]++
+				injector.suspendedUntil = simulator.now + witnessDelay
+				return
+			}
+			simulator.Kill(id)
+		}
+		node.recordBoot()
 	}
 }
 

@@ -48,18 +48,11 @@ func TestAssumptionVolumeRestoreAfterACut(t *testing.T) {
 	})
 }
 
-// The vouch lets node 0 serve on its new machine although node 1 has not heard of that run.
+// The vouch lets node 0 serve on its new machine although node 1 has not heard of that run, and there is no witness.
 func TestAssumptionRevertedMoveAfterAVouch(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		scenario.Kill(1)
-		moveBack := scenario.MoveToNewMachine(0)
-		scenario.Start(0)
-		scenario.RunFor(time.Second)
-		err := scenario.Vouch(0, 0)
-		scenario.require(err == nil, "vouch error=%v", err)
-		grant := scenario.grantAtShard(0, 5)
-		scenario.Crash(2)
-		moveBack()
+		grant := scenario.sellOnVouchedMachine()
 		scenario.startNodes(initialVoters[:2])
 		scenario.requireNoLoss(0, grant)
 	})
