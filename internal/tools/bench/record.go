@@ -20,7 +20,7 @@ import (
 	"github.com/escrowd/escrowd/internal/tools/workload"
 )
 
-const recordVersion = 1
+const recordVersion = 2
 
 // Record is the result of one part of a run, or of its audit. Records merge into a Report.
 // gob matches fields by name, so renaming one, at any depth, needs a new recordVersion.

@@ -152,6 +152,8 @@ func (report *Report) WriteVerdict(output io.Writer) error {
 		}
 		if violations, found := report.History.Violations[promise]; found {
 			fmt.Fprintf(output, "  FAIL  %s: %d violations\n", promise, violations.Count)
+		} else if promise == history.ExpiryOnTime && report.History.AllowsLateExpiry {
+			fmt.Fprintf(output, "  -     %s: not required under faults\n", promise)
 		} else if report.History.IDCount == 0 {
 			fmt.Fprintf(output, "  ?     %s: not checked, since the history has no id\n", promise)
 		} else if missing := report.History.ListMissingEvidence(promise); len(missing) > 0 {

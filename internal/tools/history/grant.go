@@ -16,6 +16,7 @@ const (
 	hasReturned                  // From time on, units have been returned.
 	atMost                       // From time on, at most units remain.
 	atLeast                      // Before time, at least units remain.
+	overdue                      // From time on, nothing remains unless the hold expires late.
 )
 
 type event struct {
@@ -40,12 +41,18 @@ func (summarizer *Summarizer) addObservation(start, end time.Duration, after, be
 func (summarizer *Summarizer) addGrant(pool *PoolSummary, calls []Call, decided decision) {
 	options, quantity := &summarizer.summary.Options, decided.claim.Quantity
 	possibleFrom := options.roundDown(decided.start)
-	pool.MaxAllocated.addStep(possibleFrom, quantity)
+	addMaxSteps := func(time Tick, delta, deltaIfOnTime int64) {
+		pool.MaxAllocated.addStep(max(possibleFrom, time), delta)
+		if options.LateExpiry > 0 {
+			pool.MaxAllocatedIfOnTime.addStep(max(possibleFrom, time), deltaIfOnTime)
+		}
+	}
+	addMaxSteps(possibleFrom, quantity, quantity)
 	summarizer.events = summarizer.events[:0]
 	summarizer.addCancelEvents(calls, decided.claim)
 	if decided.end == never {
 		if index := slices.IndexFunc(summarizer.events, func(event event) bool { return event.kind == atMost }); index >= 0 {
-			pool.MaxAllocated.addStep(max(possibleFrom, options.roundUp(summarizer.events[index].time-1)), -quantity)
+			addMaxSteps(options.roundUp(summarizer.events[index].time-1), -quantity, -quantity)
 		}
 		return
 	}
@@ -68,9 +75,9 @@ func (summarizer *Summarizer) addGrant(pool *PoolSummary, calls []Call, decided 
 		summarizer.reportViolation(ReleaseOnce, "%v: a response accounts for units=%d", decided.claim, laterMinimum)
 		return
 	}
-	lower, upper, surelyKept, notReturned := quantity, quantity, quantity, quantity
+	lower, upper, upperIfOnTime, surelyKept, notReturned, isLate := quantity, quantity, quantity, quantity, quantity, false
 	for index, event := range events {
-		newUpper := upper
+		newUpper, newUpperIfOnTime := upper, upperIfOnTime
 		switch event.kind {
 		case mayReturn:
 			surelyKept = max(surelyKept-event.units, 0)
@@ -79,18 +86,26 @@ func (summarizer *Summarizer) addGrant(pool *PoolSummary, calls []Call, decided 
 			newUpper = min(upper, notReturned)
 		case atMost:
 			newUpper = min(upper, event.units)
+		case overdue:
+			newUpperIfOnTime = 0
 		}
+		newUpperIfOnTime = min(newUpperIfOnTime, newUpper)
 		newLower := max(surelyKept, event.laterMinimum)
 		pool.MinAllocated.addStep(max(certainFrom, options.roundDown(event.time)), newLower-lower)
-		pool.MaxAllocated.addStep(max(possibleFrom, options.roundUp(event.time-1)), newUpper-upper)
-		lower, upper = newLower, newUpper
-		if isLastAtTime := index+1 == len(events) || events[index+1].time > event.time; isLastAtTime && lower > upper {
+		addMaxSteps(options.roundUp(event.time-1), newUpper-upper, newUpperIfOnTime-upperIfOnTime)
+		lower, upper, upperIfOnTime = newLower, newUpper, newUpperIfOnTime
+		switch isLastAtTime := index+1 == len(events) || events[index+1].time > event.time; {
+		case !isLastAtTime:
+		case lower > upper:
 			promise := NothingLost
 			if upper < 0 {
 				promise = ReleaseOnce
 			}
 			summarizer.reportViolation(promise, "%v: at %v, some calls imply remaining>=%d and others remaining<=%d", decided.claim, event.time, lower, upper)
 			return
+		case lower > upperIfOnTime && !isLate:
+			isLate = true
+			summarizer.reportViolation(ExpiryOnTime, "%v: at %v, over %v after its TTL, calls imply remaining>=%d", decided.claim, event.time, options.LateExpiry, lower)
 		}
 	}
 }
@@ -181,7 +196,7 @@ func (summarizer *Summarizer) addHoldEvents(calls []Call, decided decision) {
 	case confirmedBy == never:
 		summarizer.addEvent(mayReturn, expiry.earliest, claim.Quantity)
 		if options.LateExpiry > 0 && expiry.latest != never && (isExpired || confirmSentAt == never) {
-			summarizer.addEvent(atMost, expiry.latest+options.LateExpiry+1, 0)
+			summarizer.addEvent(overdue, expiry.latest+options.LateExpiry+1, 0)
 		}
 	case isExpired:
 		summarizer.reportViolation(OneOutcome, "%v is both confirmed and expired", claim)

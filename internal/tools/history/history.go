@@ -162,8 +162,8 @@ type Options struct {
 	EarlyExpiry time.Duration
 	// OpeningError is how long before or after its opens_at a pool may open, for the same reason.
 	OpeningError time.Duration
-	// LateExpiry is how long after the end of its TTL an unconfirmed hold may keep its units. If it
-	// is 0, as it must be under faults, the hold may keep them until a response says otherwise.
+	// LateExpiry is how long after the end of its TTL an unconfirmed hold may keep its units. Only
+	// ExpiryOnTime depends on it, and is not checked if it is 0, as it must be under faults.
 	LateExpiry time.Duration
 	// ChecksStatuses keeps what the check of a Status needs, which makes a Summary larger.
 	ChecksStatuses bool

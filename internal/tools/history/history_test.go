@@ -74,7 +74,15 @@ func TestCheck(t *testing.T) {
 		{name: "release undone", calls: []Call{granted, makeRelease(1, 3, 5, 30, 40), makeRead(StateConfirmed, 8, 50)}, expected: NothingLost},
 		{name: "units vanish", calls: []Call{granted, makeRead(StateReleased, 0, 50)}, expected: NothingLost},
 		{name: "confirm undone", calls: []Call{hold, makeCall(OperationConfirm, 1, 0, 30, ResultOK), makeRead(StateHeld, 8, 50)}, expected: NothingLost},
-		{name: "late expiry", calls: []Call{hold, makeRead(StateHeld, 8, 200)}, options: Options{LateExpiry: 50}, expected: NothingLost},
+		{name: "late expiry", calls: []Call{hold, makeRead(StateHeld, 8, 200)}, options: Options{LateExpiry: 50}, expected: ExpiryOnTime},
+		{name: "late expiry and a resale", calls: []Call{hold, makeRead(StateHeld, 8, 200), makeRead(StateHeld, 8, 210), makeGrant(2, 9, 300, 310, ResultOK)}, options: Options{LateExpiry: 50}, expected: ExpiryOnTime},
+		{name: "sold_out beside an overdue hold", calls: []Call{hold, makeGrant(2, 3, 172, 180, ResultSoldOut), makeRead(StateExpired, 0, 200)}, options: Options{LateExpiry: 50}, expected: ExpiryOnTime},
+		{name: "sold_out beside a due hold", calls: []Call{hold, makeGrant(2, 3, 170, 180, ResultSoldOut)}, options: Options{LateExpiry: 50}},
+		{name: "sold_out beside a hold that may be late", calls: []Call{hold, makeGrant(2, 3, 172, 180, ResultSoldOut)}},
+		{name: "sold_out that no overdue hold explains", calls: []Call{hold, makeGrant(2, 2, 172, 180, ResultSoldOut)}, options: Options{LateExpiry: 50}, expected: NoFalseSoldOut},
+		{name: "sold_out after a read of the expiry", calls: []Call{hold, makeRead(StateExpired, 0, 200), makeGrant(2, 3, 202, 210, ResultSoldOut)}, options: Options{LateExpiry: 50}, expected: NoFalseSoldOut},
+		{name: "audit with an overdue hold", calls: []Call{hold}, audits: makeAudit(8, 2), options: Options{LateExpiry: 50}, expected: ExpiryOnTime},
+		{name: "audit with an expired hold", calls: []Call{hold, makeRead(StateExpired, 0, 200)}, audits: makeAudit(8, 2), options: Options{LateExpiry: 50}, expected: NoLeak},
 		{name: "pool not found", calls: []Call{makeGrant(1, 1, 10, 20, ResultPoolNotFound)}, expected: NothingLost},
 		{name: "grant after a delete", calls: []Call{makeCall(OperationDelete, 0, 0, 5, ResultOK), granted}, expected: NothingLost},
 		{name: "audit below the history", calls: []Call{granted}, audits: makeAudit(7, 3), expected: NothingLost},
@@ -215,19 +223,36 @@ func TestCorrectHistoriesPass(t *testing.T) {
 	})
 }
 
+func TestOnlyExpiryOnTimeDependsOnLateExpiry(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		calls, audits := drawHistory(t)
+		calls[0].Quantity = rapid.Int64Range(1, 20).Draw(t, "wrongLimit")
+		for index := range calls {
+			calls[index].TTL = (calls[index].TTL + 9) / 10 // Makes the holds late.
+		}
+		actual := Check(calls, audits, Options{LateExpiry: 1})
+		delete(actual.Violations, ExpiryOnTime)
+		expected := Check(calls, audits, Options{})
+		if !maps.EqualFunc(actual.Violations, expected.Violations, func(a, b Violations) bool { return a.Count == b.Count }) {
+			t.Fatalf("verdict with LateExpiry: %v; expected: %v", actual.GetError(), expected.GetError())
+		}
+	})
+}
+
 func TestMergedSummariesGiveTheSameVerdict(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		calls, audits := drawHistory(t)
 		calls[0].Quantity = rapid.Int64Range(1, 20).Draw(t, "wrongLimit")
-		merged := NewSummarizer(Options{}).Finish()
+		options := Options{LateExpiry: time.Duration(rapid.IntRange(0, 1).Draw(t, "lateExpiry"))}
+		merged := NewSummarizer(options).Finish()
 		for part := range uint64(3) {
-			summarizer := NewSummarizer(Options{})
+			summarizer := NewSummarizer(options)
 			summarizer.Add(slices.DeleteFunc(slices.Clone(calls), func(call Call) bool { return call.ID%3 != part }))
 			if err := merged.Merge(summarizer.Finish()); err != nil {
 				t.Fatal(err)
 			}
 		}
-		actual, expected := merged.Check(audits), Check(calls, audits, Options{})
+		actual, expected := merged.Check(audits), Check(calls, audits, options)
 		if !slices.Equal(slices.Sorted(maps.Keys(actual.Violations)), slices.Sorted(maps.Keys(expected.Violations))) {
 			t.Fatalf("merged verdict: %v; expected: %v", actual.GetError(), expected.GetError())
 		}

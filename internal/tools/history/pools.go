@@ -21,7 +21,7 @@ type lifecycle struct {
 // Check runs the pool-level checks and returns the verdict on the whole history. Pools without an
 // audit are not checked for leaks.
 func (summary *Summary) Check(audits []Audit) *Verdict {
-	checker := poolChecker{options: &summary.Options, verdict: &Verdict{}}
+	checker := poolChecker{options: &summary.Options, verdict: &Verdict{AllowsLateExpiry: summary.Options.LateExpiry == 0}}
 	checker.verdict.merge(&summary.Verdict)
 	auditsByPool := map[uint32][]Audit{}
 	for _, audit := range audits {
@@ -54,6 +54,14 @@ type poolChecker struct {
 
 func (checker *poolChecker) reportViolation(promise Promise, format string, arguments ...any) {
 	checker.verdict.reportViolation(promise, "pool=%d: "+format, append([]any{checker.index}, arguments...)...)
+}
+
+// getMaxAllocatedIfOnTime returns the bound whose violation is a late expiry, unless MaxAllocated is violated too.
+func (checker *poolChecker) getMaxAllocatedIfOnTime() Series {
+	if checker.options.LateExpiry == 0 {
+		return checker.pool.MaxAllocated
+	}
+	return checker.pool.MaxAllocatedIfOnTime
 }
 
 func (checker *poolChecker) checkLifecycle() {
@@ -147,13 +155,21 @@ func (checker *poolChecker) checkRefusals() {
 		return
 	}
 	minFree := minimumScanner{unread: subtractSeries(checker.pool.MinAdjusted, checker.pool.MaxAllocated), value: checker.minLimit}
+	minFreeIfOnTime := minimumScanner{unread: subtractSeries(checker.pool.MinAdjusted, checker.getMaxAllocatedIfOnTime()), value: checker.minLimit}
 	var refusedUnits int64
 	for _, refusal := range checker.pool.Refusals {
+		free, freeIfOnTime := minFree.findMinimum(refusal.Start, refusal.End), minFreeIfOnTime.findMinimum(refusal.Start, refusal.End)
 		// A deletion decreases the limit to 0, which makes any refusal true.
-		if free := minFree.findMinimum(refusal.Start, refusal.End); free >= refusal.Quantity && refusal.End <= checker.deleteSentAt {
-			refusedUnits = max(refusedUnits, free)
-			checker.reportViolation(NoFalseSoldOut, "quantity=%d was refused while unallocated>=%d throughout [%v, %v)",
-				refusal.Quantity, free, checker.options.convertTick(refusal.Start), checker.options.convertTick(refusal.End))
+		if freeIfOnTime < refusal.Quantity || refusal.End > checker.deleteSentAt {
+			continue
+		}
+		refusedUnits = max(refusedUnits, freeIfOnTime)
+		start, end := checker.options.convertTick(refusal.Start), checker.options.convertTick(refusal.End)
+		if free >= refusal.Quantity {
+			checker.reportViolation(NoFalseSoldOut, "quantity=%d was refused while unallocated>=%d throughout [%v, %v)", refusal.Quantity, free, start, end)
+		} else {
+			checker.reportViolation(ExpiryOnTime, "quantity=%d was refused in [%v, %v), which is true only if a hold expired over %v late: unallocated>=%d with overdue holds, and >=%d without",
+				refusal.Quantity, start, end, checker.options.LateExpiry, free, freeIfOnTime)
 		}
 	}
 	checker.verdict.RefusedUnits += refusedUnits
@@ -177,5 +193,7 @@ func (checker *poolChecker) checkAudit(audit Audit) {
 		checker.reportViolation(NoLeak, "audit has allocated=%d, the history implies at most %d", audit.Allocated, maxAllocated)
 	case audit.Allocated < minAllocated:
 		checker.reportViolation(NothingLost, "audit has allocated=%d, the history implies at least %d", audit.Allocated, minAllocated)
+	case audit.Allocated > checker.getMaxAllocatedIfOnTime().getValue(time):
+		checker.reportViolation(ExpiryOnTime, "audit has allocated=%d, which includes a hold that is over %v late", audit.Allocated, checker.options.LateExpiry)
 	}
 }

@@ -47,6 +47,7 @@ func (checker *poolChecker) checkStatuses() {
 	}
 	getMin, getReturned := pool.MinAllocated.indexValues(), pool.PossibleReturns.indexValues()
 	getMax, getGranted := pool.MaxAllocated.indexValues(), pool.PossibleGrants.indexValues()
+	getMaxIfOnTime := checker.getMaxAllocatedIfOnTime().indexValues()
 	isAdjusted := len(pool.MinAdjusted)+len(pool.MaxAdjusted) > 0
 	for _, status := range pool.Statuses {
 		start, end := checker.options.roundDown(status.Start-maxStatusAge), checker.options.roundUp(status.End)
@@ -56,6 +57,8 @@ func (checker *poolChecker) checkStatuses() {
 			checker.reportViolation(NoStaleStatus, "status=%+v, but the history implies allocated=%d to %d", status, minAllocated, maxAllocated)
 		case status.Available != status.Limit-status.Allocated || !isAdjusted && (status.Limit < checker.minLimit || status.Limit > checker.maxLimit):
 			checker.reportViolation(NoStaleStatus, "status=%+v, expected limit=%d and available = limit - allocated", status, checker.maxLimit)
+		case allocated > maxAllocated-getMax(start)+getMaxIfOnTime(start):
+			checker.reportViolation(ExpiryOnTime, "status=%+v is current only if a hold expired over %v late", status, checker.options.LateExpiry)
 		}
 	}
 }

@@ -28,3 +28,14 @@ func TestStatusMayLackOnlyTheChangesOfItsLastSecond(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusWithAnOverdueHoldIsALateExpiry(t *testing.T) {
+	for allocated, expected := range map[int64]Promise{2: ExpiryOnTime, 3: NoStaleStatus} {
+		summarizer := NewSummarizer(Options{LateExpiry: time.Second, ChecksStatuses: true})
+		summarizer.Add([]Call{createCall, {ID: 1, Operation: OperationGrant, Quantity: 2, TTL: time.Second, Start: 5, End: 6, Result: ResultOK}})
+		summarizer.AddStatus(Status{Start: 4 * time.Second, End: 4 * time.Second, Limit: 10, Allocated: allocated, Available: 10 - allocated})
+		if verdict := summarizer.Finish().Check(nil); len(verdict.Violations) != 1 || verdict.Violations[expected].Count != 1 {
+			t.Errorf("allocated=%d: got err=%v, expected a violation of %q", allocated, verdict.GetError(), expected)
+		}
+	}
+}

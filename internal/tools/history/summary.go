@@ -22,6 +22,8 @@ type Summary struct {
 type PoolSummary struct {
 	// The true allocation lies between these two at every instant.
 	MinAllocated, MaxAllocated Series
+	// MaxAllocatedIfOnTime also assumes that no hold outlasts Options.LateExpiry. It is empty if that is 0.
+	MaxAllocatedIfOnTime Series
 	// The true sum of limit adjustments lies between these two at every instant.
 	MinAdjusted, MaxAdjusted Series
 	Refusals                 []Refusal
@@ -62,6 +64,7 @@ func (summary *Summary) Merge(other *Summary) error {
 		pool := summary.getPool(index)
 		pool.MinAllocated = append(pool.MinAllocated, added.MinAllocated...)
 		pool.MaxAllocated = append(pool.MaxAllocated, added.MaxAllocated...)
+		pool.MaxAllocatedIfOnTime = append(pool.MaxAllocatedIfOnTime, added.MaxAllocatedIfOnTime...)
 		pool.MinAdjusted = append(pool.MinAdjusted, added.MinAdjusted...)
 		pool.MaxAdjusted = append(pool.MaxAdjusted, added.MaxAdjusted...)
 		pool.Refusals = append(pool.Refusals, added.Refusals...)
@@ -84,6 +87,7 @@ func (summary *Summary) Coarsen(poolIndex uint32, resolution time.Duration) {
 	pool, tickCount := summary.getPool(poolIndex), max(Tick(resolution/summary.Options.Resolution), 1)
 	pool.MinAllocated.roundSteps(tickCount, -1)
 	pool.MaxAllocated.roundSteps(tickCount, 1)
+	pool.MaxAllocatedIfOnTime.roundSteps(tickCount, 1)
 	pool.PossibleReturns.roundSteps(tickCount, -1)
 	pool.PossibleGrants.roundSteps(tickCount, 1)
 	pool.Sale.compact(tickCount)
@@ -100,7 +104,7 @@ func (pool *PoolSummary) noteGrant(call *Call) {
 // compact sorts the refusals by End and drops each one that its predecessor implies: a claim about
 // a shorter interval and no more units.
 func (pool *PoolSummary) compact() {
-	for _, series := range []*Series{&pool.MinAllocated, &pool.MaxAllocated, &pool.MinAdjusted, &pool.MaxAdjusted, &pool.PossibleReturns, &pool.PossibleGrants} {
+	for _, series := range []*Series{&pool.MinAllocated, &pool.MaxAllocated, &pool.MaxAllocatedIfOnTime, &pool.MinAdjusted, &pool.MaxAdjusted, &pool.PossibleReturns, &pool.PossibleGrants} {
 		series.compact()
 	}
 	pool.Sale.compact(1)

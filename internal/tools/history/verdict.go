@@ -17,13 +17,14 @@ const (
 	NoLeak             Promise = "no leaked unit"
 	ReleaseOnce        Promise = "releases return units once"
 	NoFalseSoldOut     Promise = "no false sold_out"
+	ExpiryOnTime       Promise = "holds expire on time"
 	SoldOnlyWhileOpen  Promise = "on sale exactly while open"
 	NoStaleStatus      Promise = "no stale complete status"
 	NoUnexpectedStatus Promise = "no unexpected status"
 )
 
 // Promises lists every check in report order.
-var Promises = []Promise{NoOversell, OneOutcome, NothingLost, NoLeak, ReleaseOnce, NoFalseSoldOut, SoldOnlyWhileOpen, NoStaleStatus, NoUnexpectedStatus}
+var Promises = []Promise{NoOversell, OneOutcome, NothingLost, NoLeak, ReleaseOnce, NoFalseSoldOut, ExpiryOnTime, SoldOnlyWhileOpen, NoStaleStatus, NoUnexpectedStatus}
 
 const maxExamplesPerPromise = 5
 
@@ -35,10 +36,12 @@ type Verdict struct {
 	UndecidedIDCount int64 `json:"undecided_ids"`
 	// UnverifiedIDCount counts ids that the recorder failed to read back after the run. The recorder sets it.
 	UnverifiedIDCount int64 `json:"unverified_ids"`
-	// RefusedUnits sums, over pools, the most units that were free throughout a false sold_out.
+	// RefusedUnits sums, over pools, the most units that were free or overdue throughout a sold_out.
 	RefusedUnits int64 `json:"refused_units"`
 	// IncompleteAuditCount counts audits that omit a shard. They show neither a leak nor its absence.
 	IncompleteAuditCount int64 `json:"incomplete_audits"`
+	// AllowsLateExpiry is set if ExpiryOnTime was not checked.
+	AllowsLateExpiry bool `json:"allows_late_expiry"`
 	// Violations has an entry for each broken promise.
 	Violations map[Promise]Violations `json:"violations"`
 }
