@@ -42,6 +42,7 @@ func BenchmarkCuts(b *testing.B) {
 		{name: "opening-during-cut"}, {name: "opening-during-cut", siteWeights: []int64{36, 1, 1, 1, 1}},
 		{name: "regional-venues"}, {name: "regional-flash"}, {name: "regional-hour"}, {name: "moving-late"}, {name: "moving-hour"},
 		{name: "festival-seconds"}, {name: "festival-hour"}, {name: "drifting-seconds"}, {name: "drifting-hour"}, {name: "theatres-hour"},
+		{name: "holdout-arena-tour"}, {name: "holdout-local-venues"}, {name: "holdout-regional-campaign"}, {name: "holdout-home-match"},
 	} {
 		b.Run(fmt.Sprintf("%s/hashed=%v,placed=%v", options.name, options.hasHashedIDs, options.siteWeights != nil), func(b *testing.B) {
 			result := replayWithCuts(b, options)
