@@ -10,6 +10,8 @@
 #   load   RUN WORKLOAD START_TIME [PART_FLAG...]
 #                                   Load hosts send their parts from START_TIME, in Unix seconds. With FAULTS=true, servers fail in turn.
 #   report RUN WORKLOAD             The first load host audits the pools, downloads the records, checks them and prints the summary.
+#   destroy START_TIME              The first load host sends orders from START_TIME. After 5 s, the first site's nodes restart on empty disks.
+#   recover                         The first load host recovers and settles that site, prints the times, and checks the latest orders.
 #   stop                            Servers kill their nodes and delete their data.
 #
 # HOSTS_FILE and CLUSTER_DIRECTORY are those of `machines.sh init`. One cluster can serve several runs.
@@ -28,8 +30,11 @@ source "$(dirname "$0")/hosts.sh"
 select_host "$3"
 shift 4
 data_directory=$DATA_DIRECTORY/$host
-[[ $host == "$(list_hosts "${sites[0]}" load | head -n 1)" ]] && role=first
+first_load_host=$(list_hosts "${sites[0]}" load | head -n 1)
+[[ $host == "$first_load_host" ]] && role=first
 mkdir -p "$OUTPUT_DIRECTORY"
+# shellcheck source=benchmarks/site_loss.sh
+source "$(dirname "$0")/site_loss.sh"
 
 start_nodes() {
   local node
@@ -50,6 +55,8 @@ signal_nodes() {
     if grep -qsF "$data_directory/$node" "/proc/$pid/cmdline"; then kill -s "$1" "$pid"; fi
   done
 }
+
+destroy_nodes() { signal_nodes KILL && sleep 1 && rm -rf "$data_directory" "/dev/shm/escrowd-steps-$host"; }
 
 # Follows the periodic faults of the record workloads: the sites take turns, and kills alternate with pauses.
 inject_faults() {
@@ -117,7 +124,11 @@ load-server) if $FAULTS; then start_time=$3 && inject_faults "$2"; fi ;;
 load-first | load-load) set_run "$@" && start_time=$3 && send_parts "${@:4}" ;;
 report-first) set_run "$@" && write_report ;;
 report-load) set_run "$@" && serve_records ;;
-stop-server) signal_nodes KILL && sleep 1 && rm -rf "$data_directory" "/dev/shm/escrowd-steps-$host" ;;
-start-* | bootstrap-* | setup-* | report-* | stop-*) ;;
+destroy-first) start_time=$1 && send_orders ;;
+destroy-server) if [[ $site == "${sites[0]}" ]]; then start_time=$1 && sleep_until "$order_seconds" && destroy_nodes && sleep 3 && start_nodes; fi ;;
+recover-first) recover_site ;;
+recover-server) download_config ;;
+stop-server) destroy_nodes ;;
+start-* | bootstrap-* | setup-* | report-* | destroy-* | recover-* | stop-*) ;;
 *) echo "step=$step or role=$role is unknown" >&2 && exit 2 ;;
 esac

@@ -136,3 +136,12 @@ The answers to the questions:
 5. With one machine failing every 10 s, the p99.9 was 774.
 
 Creating 130,000 pools took 126 s from one machine, and auditing them 64 s.
+
+## Questions for the second round of separate machines
+
+A smaller cluster answers the first three: 40 nodes in the hot site and 10 in each other, which gives all of them about the same load.
+
+1. Where does a saturated node of a 40-shard site spend its time? On one machine, 15 nodes share one cache and have three shards per site.
+2. Do reads still delay buyers, now that the aggregators no longer multiply?
+3. Does an acknowledged write survive a real loss of unsynced data, at full load?
+4. At full size, on the tuned build: which rate meets the waits, how long does a destroyed site take to recover, and what do the shop's own ids cost on 1,000 nodes?
