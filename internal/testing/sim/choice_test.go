@@ -80,8 +80,11 @@ func TestChoicesSellEverySeat(t *testing.T) {
 			return scenario.submitAtHome(makeChoice(scenario.MakeShardID(home), 1, drawUniform[int64](scenario.random, 1, 4), sections...), nil)
 		})
 		scenario.expectUnits(int64(len(sections)*sectionLimit), 0)
-		// One run's p99 is the wait of ten calls at one sell-out. workloads/choices-15.json measures it.
-		scenario.require(getWaitQuantile(calls, 0.9) <= 2*roundTrip, "p90=%v, expected at most %v", getWaitQuantile(calls, 0.9), 2*roundTrip)
+		// The p99 exceeds two round trips in many seeds: see journal/orders.md.
+		for quantile, limit := range map[float64]time.Duration{0.95: 2 * roundTrip, 1: time.Second} {
+			wait := getWaitQuantile(calls, quantile)
+			scenario.require(wait <= limit, "quantile=%v has wait=%v, expected at most %v", quantile, wait, limit)
+		}
 		scenario.finish()
 	})
 }
