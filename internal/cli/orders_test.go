@@ -21,6 +21,7 @@ func TestOrders(t *testing.T) {
 			{"pool create front 3 --parent hall", 0, ""},
 			{"pool create a=b 3 --parent hall", 0, ""},
 			{"pool get front", 0, "PARENT"},
+			{"grant create none 5 --or front --or a=b --min-quantity 4", exitRefused, "sold_out"},
 			{"grant create none 5 --or front --or a=b --min-quantity 3 --id order", 0, "order front 3 granted confirmed 3"},
 			{"grant create a=b 2", exitRefused, "sold_out in pool=hall"},
 			{"grant create front 1 a=b 1 --or hall", exitFailure, "--or takes"},
