@@ -12,6 +12,7 @@ linters:
     - copyloopvar
     - depguard
     - errorlint
+    - forbidigo
     - gocritic
     - intrange
     - misspell
@@ -132,6 +133,9 @@ linters:
             - { pkg: github.com/escrowd/escrowd/internal/replication, desc: the client depends only on the public API }
             - { pkg: github.com/escrowd/escrowd/internal/engine, desc: the client depends only on the public API }
             - { pkg: github.com/escrowd/escrowd/internal/server, desc: the client depends only on the public API }
+    forbidigo:
+      forbid:
+        - { pattern: '^rapid\.(Make)?Check$', msg: "use propertytest.Check, which has a fixed seed" }
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -12,10 +12,11 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 func TestShardOrderIsAPermutationThatStartsOnDistinctHosts(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		hosts := rapid.SliceOfN(rapid.StringMatching(`[a-h]`), 1, 50).Draw(t, "hosts")
 		order := orderShards(hosts, rapid.IntRange(0, math.MaxUint16).Draw(t, "offset"), topology.ComputeStride(len(hosts)))
 		hostCount, firstHosts := len(slices.Compact(slices.Sorted(slices.Values(hosts)))), map[string]bool{}

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 func TestRepeatedFinalResponseIsAnIdenticalReplay(t *testing.T) {
@@ -15,7 +16,7 @@ func TestRepeatedFinalResponseIsAnIdenticalReplay(t *testing.T) {
 	defer closeNode()
 	node.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: "show", Quantity: protocol.MaxUnits - 1})
 	idCount := 0
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		idCount++
 		id := fmt.Sprint("order-", idCount)
 		hold := protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: "show", Quantity: 3, TTLMillis: 1000}

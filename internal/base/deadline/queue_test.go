@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 func TestQueueMatchesMap(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		var queue Queue[int]
 		expected := map[int]time.Duration{}
 		keys, times := rapid.IntRange(0, 8), rapid.Int64Range(0, 20)

@@ -13,6 +13,8 @@ import (
 
 	"github.com/gobwas/ws"
 	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 // bufferSocket records what is written to it.
@@ -40,7 +42,7 @@ func encodeFrame(opCode ws.OpCode, isFinal bool, payload string) []byte {
 }
 
 func TestLinesSurviveFragmentsAndPings(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		var input []byte
 		var expected []string
 		pingCount := 0

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 func TestCommonNamesArePathSafe(t *testing.T) {
@@ -17,7 +19,7 @@ func TestCommonNamesArePathSafe(t *testing.T) {
 }
 
 func TestNormalisationTurnsNoSafeNameIntoAnother(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		name := strings.Join(rapid.SliceOfN(rapid.SampledFrom([]string{"a", "/", "..", ".", `\`}), 1, 6).Draw(t, "parts"), "")
 		for _, decoded := range []string{name, strings.ReplaceAll(name, `\`, "/")} {
 			segments := strings.Split(path.Clean("/v1/grants/"+decoded+"/cancel"), "/")

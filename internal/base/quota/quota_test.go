@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 func takeAllSlots(table *Table[int], owner int) (takenCount int) {
@@ -29,7 +31,7 @@ func TestOwnersThatNeverReleaseLeaveTheReserve(t *testing.T) {
 }
 
 func TestFewOwnersCannotExcludeAnother(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		const ownerCount, limit = 8, 256
 		table := NewTable[int](limit)
 		var counts [ownerCount]int

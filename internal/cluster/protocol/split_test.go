@@ -10,6 +10,8 @@ import (
 	"testing/quick"
 
 	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 // collectItems appends the elements of each slice field to items, by field name. It finds the fields by
@@ -29,7 +31,7 @@ func collectItems(items map[string][]string, container reflect.Value, header str
 }
 
 func TestSplitKeepsEveryItemAndBoundsEveryPacket(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		generated, _ := quick.Value(reflect.TypeFor[Packet](), rand.New(rand.NewSource(rapid.Int64().Draw(t, "seed"))))
 		packet, maxBytes := generated.Interface().(Packet), rapid.IntRange(0, 4000).Draw(t, "maxBytes")
 		envelope, _ := quick.Value(reflect.TypeFor[Envelope](), rand.New(rand.NewSource(rapid.Int64().Draw(t, "envelopeSeed"))))

@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 func TestPoolIDsUseTheirWidthOfBrokersAlsoAfterGrowth(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		pool, width := rapid.StringN(1, 20, -1).Draw(t, "pool"), rapid.IntRange(1, 12).Draw(t, "width")
 		site := Site{Name: "fra", ShardCount: 9, BrokerCount: rapid.IntRange(0, 9).Draw(t, "brokerCount")}
 		cluster := &Cluster{Sites: []Site{site}}

@@ -8,11 +8,12 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/testing/escrowtest"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 // Whatever the wall clocks show, a shard's ranks never fall, and pass a claim within an epoch of its arrival.
 func TestRanksPassEveryObservedClaim(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		newTree := func() *Tree {
 			return &Tree{Cluster: escrowtest.NewCluster(), Shard: escrowtest.GetShardID(rapid.IntRange(0, 2).Draw(t, "siteOffset"), 0)}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 // loggedStore also appends its records to a real log, as format 2 did unless hasHeaders is set.
@@ -62,7 +63,7 @@ func (store *loggedStore) readEvents(t rapid.TB, limit int) (events []protocol.E
 }
 
 func TestEventsAreTheSameWhereverTheUpgradeHappens(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		store := newLoggedStore()
 		ledger := loadLedger(t, store)
 		pool := ledger.AddPool(poolName, 1000)

@@ -7,11 +7,13 @@ import (
 	"unicode/utf8"
 
 	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 // A deletion drops records and leaves their rows, so an id can have several.
 func TestEveryHoldHasARowThatIsDueByItsDeadline(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		store, records := newMemoryStore(), map[string]*Record{}
 		ledger := loadLedger(t, store)
 		ids, millis := rapid.SampledFrom([]string{"a", "b", "a-long-id"}), rapid.Int64Range(1, 1<<20)
@@ -74,7 +76,7 @@ func TestEveryHoldHasARowThatIsDueByItsDeadline(t *testing.T) {
 }
 
 func TestHoldKeysAscendWithTheirDeadlines(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		deadline := rapid.Int64Range(1, 1<<26).Draw(t, "deadline")
 		earlier := makeHoldEntry("z", &Record{DeadlineMillis: deadline})
 		later := makeHoldEntry("a", &Record{DeadlineMillis: deadline + rapid.Int64Range(1, 1<<26).Draw(t, "delay")})

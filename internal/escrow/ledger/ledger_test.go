@@ -12,6 +12,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 const poolName = "show"
@@ -52,7 +53,7 @@ type announcement struct {
 // TestStepsConserveUnits checks the invariant of spec/conservation.md on the real code, with every
 // announcement deliverable at any later time, and a reload from rows at any step.
 func TestStepsConserveUnits(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		const shardCount = 3
 		var ledgers [shardCount]*Ledger
 		for index := range ledgers {

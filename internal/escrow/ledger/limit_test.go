@@ -7,11 +7,12 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 // TestLimitReportsConverge starts from adjustments of format 1, and delivers reports in any order.
 func TestLimitReportsConverge(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		const origin, member, createdLimit = 0, 1, 2000
 		ledgers := [2]*Ledger{loadLedger(t, newMemoryStore()), loadLedger(t, newMemoryStore())}
 		getPool := func(shard int) *Pool { return ledgers[shard].GetPool(poolName) }
@@ -80,7 +81,7 @@ func TestLimitReportsConverge(t *testing.T) {
 
 // TestKnownLimitCountsEachDecreaseOnce links two members to the origin and to each other, and reads any of them.
 func TestKnownLimitCountsEachDecreaseOnce(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		const origin, createdLimit = 0, 3_000_000
 		var ledgers [3]*Ledger
 		getPool := func(shard topology.ShardID) *Pool { return ledgers[shard].GetPool(poolName) }

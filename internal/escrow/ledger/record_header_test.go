@@ -9,10 +9,11 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 func TestRecordsKeepTheirFieldsAndTime(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		ledger, expected := loadLedger(t, newMemoryStore()), rapid.Make[Record]().Draw(t, "record")
 		timeMillis, changeID := rapid.Int64Range(0, 1<<48-1).Draw(t, "time"), rapid.String().Draw(t, "id")
 		if expected.Pool == "" && !expected.IsCart() {

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 // scanRequests is the linear form of Matcher.TakeMatch.
@@ -26,7 +28,7 @@ func scanRequests(quantities []int64, indexes []int, minUnits, maxUnits int64) (
 }
 
 func TestMatcherEqualsLinearScan(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		quantities := rapid.SliceOfN(rapid.Int64Range(1, 12), 0, 70).Draw(t, "quantities")
 		matcher, remaining := NewMatcher(quantities), make([]int, len(quantities))
 		for index := range remaining {

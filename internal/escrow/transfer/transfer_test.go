@@ -11,13 +11,14 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/testing/escrowtest"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 var broker, member = escrowtest.GetShardID(1, 0), escrowtest.GetShardID(1, 1)
 
 // Every announcement can be delivered at any later time, any number of times.
 func TestCountsNeverExceedAllocatedUnits(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		shards := [2]*escrowtest.Shard{escrowtest.NewShard(broker, 0), escrowtest.NewShard(member, 0)}
 		links := [2]*ledger.Link{shards[0].Account.OpenLink(member), shards[1].Account.OpenLink(broker)}
 		var announcements [2][]protocol.Transfer

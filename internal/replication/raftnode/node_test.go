@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 // These tests state what package shard assumes about the library. Run them first after upgrading it.
@@ -223,7 +224,7 @@ func TestTransferBlocksProposalsUntilItEnds(t *testing.T) {
 
 // Recovery counts quorums by group.Membership, and the library by its own configuration.
 func TestMembershipMatchesTheLibrarysConfiguration(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		g := startTestGroup()
 		leader := g.members[1]
 		steps := rapid.Custom(func(t *rapid.T) group.Step {

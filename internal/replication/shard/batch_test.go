@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 func TestBatchFindsTheLastPutOfEachKey(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		reused := newBatch()
 		for _, putCount := range rapid.SliceOfN(rapid.IntRange(0, 200), 1, 6).Draw(t, "putCounts") {
 			keyCount, expected := rapid.IntRange(1, 200).Draw(t, "keyCount"), map[string]string{}

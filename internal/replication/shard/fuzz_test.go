@@ -11,6 +11,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 // startDownloadingSite returns a site in which node 0 leads shard 0, node 1 follows, and node 2 has begun to
@@ -107,7 +108,7 @@ func FuzzRestoreState(f *testing.F) {
 }
 
 func TestRowTableMatchesMap(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		table := newRowTable(rankTestRow)
 		expected := map[string]string{}
 		keys := rapid.StringMatching("[a-c]{0,2}")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/recovery"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 func appendTestShards(cluster *topology.Cluster, count int) (grown *topology.Cluster, shards []topology.ShardID) {
@@ -104,7 +105,7 @@ func (s *testSite) waitForLeaders(expected ...topology.NodeID) {
 
 // A voter that a poll does not ask could not contradict its predecessors' restored disks.
 func TestPollAsksEveryReplacementNode(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		initial := newTestCluster(rapid.IntRange(3, 30).Draw(t, "shardCount"), rapid.IntRange(0, 2).Draw(t, "spareCount"), 3)
 		cluster, _ := appendTestShards(initial, rapid.IntRange(0, 5).Draw(t, "addedCount"))
 		for _, shard := range cluster.ListShards() {

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 // Released versions keep the file's birth time after these bytes. At another offset, a copy of the file would go unnoticed.
@@ -26,7 +27,7 @@ func TestWatermarkSizeMatchesReleasedVersions(t *testing.T) {
 }
 
 func TestEachShardHasItsOwnWitnessWatermarkSlot(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		cluster, owners, sizes := &topology.Cluster{}, map[string]string{}, map[string]int{}
 		for _, shardCount := range rapid.SliceOfN(rapid.IntRange(1, 5), 1, 3).Draw(t, "shardCounts") {
 			cluster.Sites = append(cluster.Sites, topology.Site{ShardCount: shardCount})

@@ -14,6 +14,7 @@ import (
 	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 // replaceInitialVoters moves every replica from nodes 0 to 2 to the first three spares.
@@ -301,7 +302,7 @@ func TestWitnessSelection(t *testing.T) {
 }
 
 func TestWitnessQuorumsIntersect(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		nodes := []topology.NodeID{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}[:rapid.IntRange(2, 10).Draw(t, "count")]
 		set := recovery.WitnessSet{Local: nodes}
 		if rapid.Bool().Draw(t, "isRemote") {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/pathname"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 func TestInvalidRequestNamesFieldAndValue(t *testing.T) {
@@ -114,7 +115,7 @@ func TestAnyValidIDSurvivesPathAndBody(t *testing.T) {
 	fixture := startFixture(t, respondWithSuccess)
 	characters := rapid.OneOf(rapid.RuneFrom([]rune(`/%.+? #"\:@`)), rapid.Rune().Filter(func(r rune) bool { return !unicode.IsControl(r) }))
 	ids := rapid.OneOf(rapid.SampledFrom([]string{".", "..", "a/confirm", "%2F", "http://x"}), rapid.StringOfN(characters, 1, -1, pathname.MaxLength))
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		id := ids.Draw(t, "id")
 		encodedID, _ := json.Marshal(id)
 		for _, response := range []testResponse{

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"flag"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -19,6 +18,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 // respondByHash makes the response depend on every field of a request, so a field that the proxy changes shows.
@@ -176,16 +176,15 @@ func (fixture *fixture) compareResponses(t rapid.TB, call parityCall) (isSuccess
 }
 
 func TestProxyRespondsLikeNode(t *testing.T) {
-	if seed := flag.Lookup("rapid.seed").Value; seed.String() == "0" {
-		_ = seed.Set("1")
-	}
 	fixture := startFixture(t, respondByHash)
 	for _, route := range httpapi.ListRoutes() {
 		if selectRelayHandler(&route) == nil {
 			continue
 		}
 		calls := rapid.Custom(func(t *rapid.T) parityCall { return fixture.drawCall(t, route) })
-		t.Run(route.Method+route.Pattern, rapid.MakeCheck(func(t *rapid.T) { fixture.compareResponses(t, calls.Draw(t, "call")) }))
+		t.Run(route.Method+route.Pattern, func(t *testing.T) {
+			propertytest.Check(t, func(t *rapid.T) { fixture.compareResponses(t, calls.Draw(t, "call")) })
+		})
 		// Most drawn calls are invalid, so a small number of checks may include no success.
 		const maxCallCount = 1000
 		for seed := 1; !fixture.compareResponses(t, calls.Example(seed)); seed++ {

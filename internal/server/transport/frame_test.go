@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 // reencodeStream decodes stream and returns the frames that were accepted, encoded again.
@@ -22,7 +23,7 @@ func reencodeStream(stream []byte) (accepted []byte) {
 }
 
 func TestDecoderStopsAtTheFirstDamagedFrame(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		var stream []byte
 		var frameEnds []int
 		for range rapid.IntRange(1, 5).Draw(t, "frameCount") {

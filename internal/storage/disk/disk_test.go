@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 func requireError(t testing.TB, actual, expected error) {
@@ -67,7 +69,7 @@ func TestMemoryFileMatchesTheOperatingSystem(t *testing.T) {
 	directory, err := OpenDirectory(t.TempDir())
 	requireError(t, err, nil)
 	defer directory.Close()
-	rapid.Check(t, func(check *rapid.T) {
+	propertytest.Check(t, func(check *rapid.T) {
 		memory, memoryFile := createDurableFile(t, "")
 		osFile := openFile(t, directory, "a")
 		defer osFile.Close()

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 	"github.com/escrowd/escrowd/internal/testing/storagetest"
 )
 
@@ -46,7 +47,7 @@ func TestIndexFindsEveryEntryWithin16BytesEach(t *testing.T) {
 func TestIndexKeepsTheLatestOffsetOfCollidingKeys(t *testing.T) {
 	const keysPerHash = 3
 	hashKey := func(key int) uint64 { return uint64(key/keysPerHash-200) % (1 << hashBitCount) }
-	rapid.Check(t, func(check *rapid.T) {
+	propertytest.Check(t, func(check *rapid.T) {
 		keys := rapid.SliceOfN(rapid.IntRange(0, 1000), 500, 1000).Draw(check, "keys")
 		firstOffset := rapid.SampledFrom([]int64{0, maxLogLength - 1000}).Draw(check, "firstOffset")
 		getKey := func(offset int64) int { return keys[offset-firstOffset] }

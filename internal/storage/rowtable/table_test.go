@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 const maxValueLength = 3
@@ -62,7 +64,7 @@ func (modeled modeledTable) checkContents(t *rapid.T) {
 }
 
 func TestTableAndItsClonesMatchMaps(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		tables := []modeledTable{{New(rankByLength), map[string]string{}}}
 		for range rapid.IntRange(1, 30).Draw(t, "stepCount") {
 			modeled := tables[rapid.IntRange(0, len(tables)-1).Draw(t, "table")]

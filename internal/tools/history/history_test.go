@@ -9,6 +9,8 @@ import (
 
 	"github.com/anishathalye/porcupine"
 	"pgregory.net/rapid"
+
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 func makeGrant(id uint64, quantity int64, start, end time.Duration, result Result) Call {
@@ -207,7 +209,7 @@ func drawHistory(t *rapid.T) ([]Call, []Audit) {
 }
 
 func TestCorrectHistoriesPass(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		calls, audits := drawHistory(t)
 		options := Options{ClockSkew: time.Duration(rapid.IntRange(0, 3).Draw(t, "skew")), Resolution: time.Duration(rapid.IntRange(0, 7).Draw(t, "resolution"))}
 		summarizer := NewSummarizer(options)
@@ -224,7 +226,7 @@ func TestCorrectHistoriesPass(t *testing.T) {
 }
 
 func TestOnlyExpiryOnTimeDependsOnLateExpiry(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		calls, audits := drawHistory(t)
 		calls[0].Quantity = rapid.Int64Range(1, 20).Draw(t, "wrongLimit")
 		for index := range calls {
@@ -240,7 +242,7 @@ func TestOnlyExpiryOnTimeDependsOnLateExpiry(t *testing.T) {
 }
 
 func TestMergedSummariesGiveTheSameVerdict(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		calls, audits := drawHistory(t)
 		calls[0].Quantity = rapid.Int64Range(1, 20).Draw(t, "wrongLimit")
 		options := Options{LateExpiry: time.Duration(rapid.IntRange(0, 1).Draw(t, "lateExpiry"))}
@@ -260,7 +262,7 @@ func TestMergedSummariesGiveTheSameVerdict(t *testing.T) {
 }
 
 func TestMinimumScannerMatchesLinearSearch(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		var series Series
 		for range rapid.IntRange(0, 20).Draw(t, "stepCount") {
 			series.addStep(Tick(rapid.IntRange(0, 20).Draw(t, "time")), rapid.Int64Range(-5, 5).Draw(t, "delta"))

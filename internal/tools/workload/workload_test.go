@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
 const minimalFile = `{"cluster": {"sites": 2, "nodes_per_site": 3, "rtt_ms": 10},
@@ -147,7 +148,7 @@ func TestAttemptsFollowTheStream(t *testing.T) {
 
 func TestPartsAddUpToTheWhole(t *testing.T) {
 	workload := parseEditedFile(t, `"rate": 100`, `"rate": 20, "release_fraction": 0.5}, {"rate": 10`)
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		workload.Seed = rapid.Int64().Draw(t, "seed")
 		var attempts []Attempt
 		for site := range workload.Cluster.SiteCount {
@@ -176,7 +177,7 @@ func TestIdealCounter(t *testing.T) {
 
 func TestRandomFaultsAreValidAndFailOneNodePerSite(t *testing.T) {
 	workload := parseEditedFile(t, `"duration_s": 10`, `"duration_s": 300, "random_faults": {"mean_gap_s": 1, "for_s": [1, 9]}`)
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		workload.Seed = rapid.Int64().Draw(t, "seed")
 		recoveredAt, field := map[int]Seconds{}, validator{errors: new([]error)}
 		for _, fault := range workload.ListFaults() {
