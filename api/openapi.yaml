@@ -653,7 +653,7 @@ paths:
       parameters:
         - {name: shard, in: path, required: true, description: "SITE/INDEX, percent-encoded.", schema: {type: string}}
       responses:
-        "204": {description: This replica waits at most another second, for its witnesses. Other replicas of the shard may need a vouch too.}
+        "204": {description: "This replica waits at most another second, for its witnesses. Other replicas of the shard may need a vouch too."}
         "409": {$ref: "#/components/responses/Conflict"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /metrics:
