@@ -1,23 +1,30 @@
 package protocol
 
 //go:generate go tool msgp -file change_page.go -io=false -tests=false
-//msgp:vartuple ChangePosition ChangePage SiteCoverage PoolFigures PoolDetails
-//msgp:limit arrays:1048576
+//msgp:vartuple ChangePosition ChangePage SiteCoverage PoolDetails
+//msgp:ignore PoolFigures PoolFlags
+//msgp:limit arrays:4194304
 
 // ChangePosition is how far a reader has followed the pools of a shard or a table. See spec/availability.md.
 type ChangePosition struct {
 	// Epoch identifies one term of a shard, or one table. A source starts a snapshot for any epoch but its own, which is never 0.
 	Epoch   uint64
 	Version uint64
-	// IsScanning is set while a shard has yet to send its pools from NextName on, or a site's table has more pages.
+	// IsScanning is set while a shard has yet to send its pools from NextName on.
 	IsScanning bool
 	NextName   string
+	// Unless NextIndex is 0, a table has yet to send its rows from that index on that changed after BaseVersion. Version is
+	// then that of the first page of this pass.
+	NextIndex   uint32
+	BaseVersion uint64
 }
 
 // ChangePage holds the current figures of pools that have changed since a position.
 type ChangePage struct {
-	Pools []PoolFigures
-	Next  ChangePosition
+	// Rows holds RowCount results of AppendRow.
+	Rows     []byte
+	RowCount int
+	Next     ChangePosition
 	// HasMore is set unless the page brings its reader up to date.
 	HasMore bool
 	// IsLoading is set, alone, by a table that has not yet read all its sources.
@@ -28,6 +35,8 @@ type ChangePage struct {
 	HasRecentTerm bool
 	// HasFrozenShard is set if a shard awaits its settlement, so that any creation may be among its lost commits.
 	HasFrozenShard bool
+	// IsLongPoll is set by a source that responds only after its own next page, so its reader sends the next request at once.
+	IsLongPoll bool
 }
 
 // SiteCoverage says how current one site's part of the figures is.
@@ -42,14 +51,14 @@ type SiteCoverage struct {
 	IsFailing bool
 }
 
-// PoolFigures is the part of PoolCounters that a status needs, in less memory. What it points to is never modified.
+// PoolFigures is the part of PoolCounters that a status needs, in less memory. Its details are never modified.
 type PoolFigures struct {
 	Pool      string
 	Limit     int64
 	Allocated int64
 	Held      int64
 	Free      int64
-	// FreeBySite is set in a sum of all sites. It omits trailing sites that have no record of the pool.
+	// FreeBySite is set in a sum of all sites, and adds up to Free. It omits trailing sites that have no record of the pool.
 	FreeBySite        []int64
 	KnownLimit        int64
 	KnownLimitVersion uint64

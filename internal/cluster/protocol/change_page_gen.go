@@ -8,22 +8,16 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z9ccf414blimitArrays = 1048576
+	z9ccf414blimitArrays = 4194304
 )
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangePage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
-	for za0001 := range z.Pools {
-		o, err = z.Pools[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Pools", za0001)
-			return
-		}
-	}
+	// array header, size 9
+	o = append(o, 0x99)
+	o = msgp.AppendBytes(o, z.Rows)
+	o = msgp.AppendInt(o, z.RowCount)
 	o, err = z.Next.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Next")
@@ -32,15 +26,16 @@ func (z *ChangePage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasMore)
 	o = msgp.AppendBool(o, z.IsLoading)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sites)))
-	for za0002 := range z.Sites {
-		o, err = z.Sites[za0002].MarshalMsg(o)
+	for za0001 := range z.Sites {
+		o, err = z.Sites[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Sites", za0002)
+			err = msgp.WrapError(err, "Sites", za0001)
 			return
 		}
 	}
 	o = msgp.AppendBool(o, z.HasRecentTerm)
 	o = msgp.AppendBool(o, z.HasFrozenShard)
+	o = msgp.AppendBool(o, z.IsLongPoll)
 	return
 }
 
@@ -54,26 +49,33 @@ func (z *ChangePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	}
 	for zb0001 > 0 {
 		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pools")
+			err = msgp.WrapError(err, "Rows")
 			return
 		}
 		if zb0002 > z9ccf414blimitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Pools) >= int(zb0002) {
-			z.Pools = (z.Pools)[:zb0002]
+		if z.Rows == nil || uint32(cap(z.Rows)) < zb0002 {
+			z.Rows = make([]byte, zb0002)
 		} else {
-			z.Pools = make([]PoolFigures, zb0002)
+			z.Rows = z.Rows[:zb0002]
 		}
-		for za0001 := range z.Pools {
-			bts, err = z.Pools[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pools", za0001)
-				return
-			}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Rows, bts[:zb0002])
+		bts = bts[zb0002:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RowCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowCount")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -117,10 +119,10 @@ func (z *ChangePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Sites = make([]SiteCoverage, zb0003)
 		}
-		for za0002 := range z.Sites {
-			bts, err = z.Sites[za0002].UnmarshalMsg(bts)
+		for za0001 := range z.Sites {
+			bts, err = z.Sites[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Sites", za0002)
+				err = msgp.WrapError(err, "Sites", za0001)
 				return
 			}
 		}
@@ -143,6 +145,14 @@ func (z *ChangePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsLongPoll, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLongPoll")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -157,27 +167,25 @@ func (z *ChangePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChangePage) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Pools {
-		s += z.Pools[za0001].Msgsize()
+	s = 1 + msgp.BytesPrefixSize + len(z.Rows) + msgp.IntSize + z.Next.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Sites {
+		s += z.Sites[za0001].Msgsize()
 	}
-	s += z.Next.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0002 := range z.Sites {
-		s += z.Sites[za0002].Msgsize()
-	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangePosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendBool(o, z.IsScanning)
 	o = msgp.AppendString(o, z.NextName)
+	o = msgp.AppendUint32(o, z.NextIndex)
+	o = msgp.AppendUint64(o, z.BaseVersion)
 	return
 }
 
@@ -222,6 +230,22 @@ func (z *ChangePosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NextIndex, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BaseVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BaseVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -236,7 +260,7 @@ func (z *ChangePosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChangePosition) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.NextName)
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.NextName) + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -411,217 +435,6 @@ func (z *PoolDetails) Msgsize() (s int) {
 		s += z.Placement.Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.Parent)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *PoolFigures) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
-	o = msgp.AppendString(o, z.Pool)
-	o = msgp.AppendInt64(o, z.Limit)
-	o = msgp.AppendInt64(o, z.Allocated)
-	o = msgp.AppendInt64(o, z.Held)
-	o = msgp.AppendInt64(o, z.Free)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.FreeBySite)))
-	for za0001 := range z.FreeBySite {
-		o = msgp.AppendInt64(o, z.FreeBySite[za0001])
-	}
-	o = msgp.AppendInt64(o, z.KnownLimit)
-	o = msgp.AppendUint64(o, z.KnownLimitVersion)
-	if z.Details == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Details.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Details")
-			return
-		}
-	}
-	o = msgp.AppendFloat32(o, z.AttemptRate)
-	o = msgp.AppendUint8(o, uint8(z.Flags))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PoolFigures) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pool")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Limit, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Limit")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Allocated, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Allocated")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Held, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Held")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Free, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Free")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FreeBySite")
-			return
-		}
-		if zb0002 > z9ccf414blimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.FreeBySite) >= int(zb0002) {
-			z.FreeBySite = (z.FreeBySite)[:zb0002]
-		} else {
-			z.FreeBySite = make([]int64, zb0002)
-		}
-		for za0001 := range z.FreeBySite {
-			z.FreeBySite[za0001], bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "FreeBySite", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.KnownLimit, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "KnownLimit")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.KnownLimitVersion, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "KnownLimitVersion")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Details = nil
-		} else {
-			if z.Details == nil {
-				z.Details = new(PoolDetails)
-			}
-			bts, err = z.Details.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Details")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.AttemptRate, bts, err = msgp.ReadFloat32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "AttemptRate")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint8
-			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Flags")
-				return
-			}
-			z.Flags = PoolFlags(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PoolFigures) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.FreeBySite) * (msgp.Int64Size)) + msgp.Int64Size + msgp.Uint64Size
-	if z.Details == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Details.Msgsize()
-	}
-	s += msgp.Float32Size + msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z PoolFlags) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PoolFlags) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = PoolFlags(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z PoolFlags) Msgsize() (s int) {
-	s = msgp.Uint8Size
 	return
 }
 

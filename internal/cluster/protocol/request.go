@@ -172,6 +172,8 @@ type Query struct {
 	Since *ChangePosition
 	// Ancestors starts with the parent. A client sets only that, and the router adds the others.
 	Ancestors []string
+	// ReadsRelay makes SumsAllSites read the copy that the shard's node relays.
+	ReadsRelay bool
 }
 
 // Code is the result of a Request.

@@ -1147,8 +1147,8 @@ func (z *PoolCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -1203,6 +1203,7 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0004 := range z.Ancestors {
 		o = msgp.AppendString(o, z.Ancestors[za0004])
 	}
+	o = msgp.AppendBool(o, z.ReadsRelay)
 	return
 }
 
@@ -1489,6 +1490,14 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReadsRelay, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadsRelay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1527,6 +1536,7 @@ func (z *Query) Msgsize() (s int) {
 	for za0004 := range z.Ancestors {
 		s += msgp.StringPrefixSize + len(z.Ancestors[za0004])
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -64,9 +64,8 @@ func (reporter *reporter) addScannedPools(page *protocol.ChangePage) (isFinished
 	if !page.Next.IsScanning {
 		return true
 	}
-	page.Pools = make([]protocol.PoolFigures, 0, poolsPerPage)
 	for account := range reporter.ledger.RangePools(page.Next.NextName) {
-		if len(page.Pools) == poolsPerPage {
+		if page.RowCount == poolsPerPage {
 			page.Next.NextName = account.Name
 			return false
 		}
@@ -84,7 +83,7 @@ func (reporter *reporter) addChangedPools(page *protocol.ChangePage) (isFinished
 		reporter.decayingPools, reporter.nextDecayAt = nil, now+decayInterval
 	}
 	for item := range reporter.ledger.TrackChanges().RangeChanges(page.Next.Version) {
-		if len(page.Pools) == poolsPerPage {
+		if page.RowCount == poolsPerPage {
 			return false
 		}
 		reporter.addPool(page, reporter.ledger.GetPool(item.Value))
@@ -106,7 +105,7 @@ func (reporter *reporter) addPool(page *protocol.ChangePage, account *ledger.Poo
 	if counters.AttemptRate > 0 || counters.HasRecentCredit || counters.HadDetachedHandoff && !counters.HasDetachedHandoff {
 		reporter.decayingPools = append(reporter.decayingPools, account.Name)
 	}
-	page.Pools = append(page.Pools, protocol.MakePoolFigures(&counters, reporter.Cluster.GetOrigin(account.Name) == reporter.shard))
+	page.AddPool(protocol.MakePoolFigures(&counters, reporter.Cluster.GetOrigin(account.Name) == reporter.shard))
 }
 
 func (reporter *reporter) isRecent(instant time.Duration) bool {

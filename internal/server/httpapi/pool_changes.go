@@ -23,13 +23,20 @@ func (server *Server) handlePoolChanges(exchange *Exchange) {
 		exchange.http.SetStatusCode(http.StatusNoContent)
 		return
 	}
-	epoch, epochErr := strconv.ParseUint(cmp.Or(string(query.Peek("epoch")), "0"), 10, 64)
-	version, versionErr := strconv.ParseUint(cmp.Or(string(query.Peek("version")), "0"), 10, 64)
-	if cmp.Or(epochErr, versionErr) != nil {
-		server.Reject(exchange, problemInvalidRequest, "query parameters epoch and version must be unsigned integers")
+	var err error
+	parseNumber := func(name string, bitSize int) uint64 {
+		number, parseErr := strconv.ParseUint(cmp.Or(string(query.Peek(name)), "0"), 10, bitSize)
+		err = cmp.Or(err, parseErr)
+		return number
+	}
+	since := protocol.ChangePosition{
+		Epoch: parseNumber("epoch", 64), Version: parseNumber("version", 64), NextIndex: uint32(parseNumber("index", 32)), BaseVersion: parseNumber("base_version", 64),
+	}
+	if err != nil {
+		server.Reject(exchange, problemInvalidRequest, "query parameters epoch, version, index and base_version must be unsigned integers")
 		return
 	}
-	page := server.view.GetTable().ReadChanges(protocol.ChangePosition{Epoch: epoch, Version: version})
+	page := server.view.GetTable().ReadChanges(since)
 	encoded, _ := page.MarshalMsg(exchange.output[:0]) // Fails only for types that are not used here.
 	exchange.http.SetContentType(ContentTypePoolChanges)
 	exchange.setBody(encoded)

@@ -93,10 +93,9 @@ func TestEqualListsShareMemoryAtAnyInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var allocated atomic.Int64
 		table := poolview.NewFollower(func(since protocol.ChangePosition) *protocol.ChangePage {
-			return &protocol.ChangePage{
-				Pools: []protocol.PoolFigures{protocol.MakePoolFigures(&protocol.PoolCounters{Pool: "show", Limit: 9, Allocated: allocated.Load()}, true)},
-				Next:  protocol.ChangePosition{Epoch: 1, Version: since.Version + 1}, Sites: []protocol.SiteCoverage{{IsComplete: true}},
-			}
+			page := &protocol.ChangePage{Next: protocol.ChangePosition{Epoch: 1, Version: since.Version + 1}, Sites: []protocol.SiteCoverage{{IsComplete: true}}}
+			page.AddPool(protocol.MakePoolFigures(&protocol.PoolCounters{Pool: "show", Limit: 9, Allocated: allocated.Load()}, true))
+			return page
 		})
 		table.ReadChanges(protocol.ChangePosition{})
 		writer := NewPoolListWriter(table)

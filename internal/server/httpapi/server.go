@@ -83,7 +83,7 @@ func NewServer(config Config) *Server {
 	server := &Server{
 		backend:     config.Backend,
 		credentials: config.Credentials,
-		view:        poolview.New(config.Backend, config.Backend.GetNodeID().GetSiteIndex()),
+		view:        poolview.New(config.Backend, config.Backend.GetNodeID()),
 		feed:        eventfeed.New(config.Backend, config.Backend.GetNodeID().GetSiteIndex()),
 		streams:     streamSet{activity: make(protocol.Wakeup, 1)},
 		logger:      config.Logger,

@@ -15,6 +15,8 @@ type Aggregator struct {
 	backend                 *MapTracker
 	siteIndex               int
 	siteTable, clusterTable *Table
+	// relayTable copies the clusterTable of the site's aggregator, for some of the nodes of a large site.
+	relayTable *Table
 	// audits joins the copies of a request that is resent while it runs, so that a slow audit starts no more work.
 	audits     singleflight.Group
 	auditLimit readLimit
@@ -26,7 +28,7 @@ func NewAggregator(backend Backend, siteIndex int) *Aggregator {
 	siteTable := newSiteTable(tracker, siteIndex)
 	return &Aggregator{
 		backend: tracker, siteIndex: siteIndex, siteTable: siteTable, clusterTable: newClusterTable(tracker, siteIndex, siteTable),
-		auditLimit: newReadLimit(aggregatorPageCount, aggregatorQueueTimeout),
+		relayTable: newClusterCopy(tracker, siteIndex, newAggregatorSelector), auditLimit: newReadLimit(aggregatorPageCount, aggregatorQueueTimeout),
 	}
 }
 
@@ -38,6 +40,8 @@ func (aggregator *Aggregator) ReadSite(query *protocol.Query) protocol.Response 
 		return response.(protocol.Response)
 	case query.Since == nil:
 		return protocol.Response{Code: protocol.CodeInvalidRequest}
+	case query.ReadsRelay:
+		return aggregator.makeResponse(&protocol.Report{Changes: aggregator.relayTable.relayChanges(*query.Since)})
 	case query.SumsAllSites:
 		return aggregator.makeResponse(&protocol.Report{Changes: aggregator.clusterTable.ReadChanges(*query.Since)})
 	default:

@@ -43,13 +43,22 @@ func newSiteTable(backend *MapTracker, siteIndex int) *Table {
 // that is behind does not wait.
 func (table *Table) readNextRound(since protocol.ChangePosition) *protocol.ChangePage {
 	receivedAt := time.Now()
-	if since.Epoch == table.epoch && !since.IsScanning {
+	if since.Epoch == table.epoch && since.NextIndex == 0 {
 		table.waitUntil(receivedAt.Add(table.policy.interval*3/2), func() bool {
 			return !slices.ContainsFunc(table.sources, func(polled *source) bool { return !polled.isFailing && polled.lastSentAt.Before(receivedAt) })
 		})
 	}
+	return table.readPage(since, receivedAt)
+}
+
+// relayChanges is ReadChanges as soon as the table has something new, so that a relay adds no poll interval to the age.
+func (table *Table) relayChanges(since protocol.ChangePosition) *protocol.ChangePage {
+	receivedAt := time.Now()
+	if since.Epoch == table.epoch && since.NextIndex == 0 {
+		table.waitUntil(receivedAt.Add(table.policy.interval*3/2), func() bool { return table.rows.version > since.Version })
+	}
 	page := table.readPage(since, receivedAt)
-	page.Next.IsScanning = page.HasMore
+	page.IsLongPoll = true
 	return page
 }
 

@@ -41,6 +41,8 @@ type testCluster struct {
 	isFrozen     bool
 	// rowCount counts the rows in all pages of changes, and shardRowCount those that shards sent.
 	rowCount, shardRowCount int
+	// sentBytes counts the bytes of rows that the tables of each shard's node have sent.
+	sentBytes map[topology.ShardID]int
 	// beforeShardRead, unless it is nil, runs at the shard before each read. Set it before the first read.
 	beforeShardRead func(query *protocol.Query)
 }
@@ -54,6 +56,7 @@ func runOnCluster(t *testing.T, shardsPerSite int, test func(*testing.T, *testCl
 			changedPools: map[topology.ShardID][]string{},
 			termCounts:   map[topology.ShardID]uint64{},
 			aggregators:  map[topology.ShardID]*Aggregator{},
+			sentBytes:    map[topology.ShardID]int{},
 			roundTrip:    testRoundTrip,
 			unreachable:  map[topology.ShardID]bool{},
 		}
@@ -91,7 +94,8 @@ func (cluster *testCluster) makeBackend(siteIndex int) Backend {
 			response := aggregator.ReadSite(request.Query)
 			if page := getChanges(response); page != nil {
 				cluster.mutex.Lock()
-				cluster.rowCount += len(page.Pools)
+				cluster.rowCount += page.RowCount
+				cluster.sentBytes[shard] += len(page.Rows)
 				cluster.mutex.Unlock()
 			}
 			return response
@@ -170,8 +174,15 @@ func (cluster *testCluster) takeRowCounts() (rowCount, shardRowCount int) {
 	return rowCount, shardRowCount
 }
 
+func (cluster *testCluster) takeSentBytes() map[topology.ShardID]int {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	defer clear(cluster.sentBytes)
+	return maps.Clone(cluster.sentBytes)
+}
+
 func (cluster *testCluster) newView(siteIndex int) *View {
-	return New(cluster.makeBackend(siteIndex), siteIndex)
+	return New(cluster.makeBackend(siteIndex), topology.MakeNodeID(siteIndex, 0))
 }
 
 func (cluster *testCluster) restartAggregators(siteIndex int, backend Backend) {
@@ -200,14 +211,15 @@ func (cluster *testCluster) readChanges(shard topology.ShardID, since protocol.C
 	}
 	page, isSent := &protocol.ChangePage{Next: since, Sites: []protocol.SiteCoverage{{AgeMillis: cluster.shardAgeMillis, IsComplete: true}}, HasFrozenShard: cluster.isFrozen}, map[string]bool{}
 	for _, pool := range cluster.changedPools[shard][since.Version:] {
-		if page.HasMore = len(page.Pools) == testPageSize; page.HasMore {
+		if page.HasMore = page.RowCount == testPageSize; page.HasMore {
 			break
 		}
 		if page.Next.Version++; !isSent[pool] {
-			page.Pools, isSent[pool] = append(page.Pools, protocol.MakePoolFigures(new(cluster.counters[shard][pool]), cluster.layout.GetOrigin(pool) == shard)), true
+			isSent[pool] = true
+			page.AddPool(protocol.MakePoolFigures(new(cluster.counters[shard][pool]), cluster.layout.GetOrigin(pool) == shard))
 		}
 	}
-	cluster.rowCount += len(page.Pools)
-	cluster.shardRowCount += len(page.Pools)
+	cluster.rowCount += page.RowCount
+	cluster.shardRowCount += page.RowCount
 	return page
 }

@@ -80,7 +80,7 @@ func (table *Table) addRows(page *PoolPage, filter *PoolFilter, notBefore time.T
 			nextName = name
 			return false
 		}
-		code := reader.readRow(&listed.Value, &status)
+		code := reader.readRow(&listed.figures, &status)
 		if filter.SelectsDeleted && code == protocol.CodePoolNotFound {
 			status = Distribution{PoolStatus: PoolStatus{Name: name, Complete: reader.isComplete, IsClosed: true}}
 		} else if filter.SelectsDeleted || code != protocol.CodeOK {
@@ -103,12 +103,12 @@ func (table *Table) addRows(page *PoolPage, filter *PoolFilter, notBefore time.T
 // visitRows requires the mutex, and sorted filter.Names. It visits the rows with matching names until visit returns false.
 func (table *Table) visitRows(filter *PoolFilter, visit func(name string, visited *row) bool) {
 	if len(filter.Names) == 0 {
-		table.rows.byName.Ascend(max(filter.Cursor, filter.Prefix), func(name string, visited *row) bool {
-			return strings.HasPrefix(name, filter.Prefix) && visit(name, visited)
+		table.rows.indexes.Ascend(max(filter.Cursor, filter.Prefix), func(name string, index int32) bool {
+			return strings.HasPrefix(name, filter.Prefix) && visit(name, table.rows.getRow(index))
 		})
 	}
 	for _, name := range filter.Names {
-		if named, isFound := table.rows.byName.Get(name); isFound && name >= filter.Cursor && strings.HasPrefix(name, filter.Prefix) && !visit(name, named) {
+		if index, isFound := table.rows.indexes.Get(name); isFound && name >= filter.Cursor && strings.HasPrefix(name, filter.Prefix) && !visit(name, table.rows.getRow(index)) {
 			return
 		}
 	}

@@ -1,15 +1,10 @@
 package poolview
 
 import (
-	"reflect"
-	"slices"
-	"strings"
+	"math/bits"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
-
-// partsPerChunk makes a chunk 64 KiB.
-const partsPerChunk = 1024
 
 // rowPart is one source's part of a row. It has no pointers, because an aggregator has millions, and the garbage
 // collector's work on them would delay the grants of its node.
@@ -17,8 +12,6 @@ type rowPart struct {
 	limit, allocated, held, free, knownLimit int64
 	knownLimitVersion                        uint64
 	attemptRate                              float32
-	// nextID is that of the row's next part, or 0.
-	nextID partID
 	// snapshotCount is that of the source when it sent the figures.
 	snapshotCount uint32
 	sourceIndex   uint16
@@ -26,94 +19,112 @@ type rowPart struct {
 	hasDetails    bool
 }
 
-// partID counts from 1.
-type partID uint32
-
-type sumRow struct {
-	row
-	firstID partID
-}
+type partKey struct{ rowIndex, sourceIndex int32 }
 
 // rowSummer is the rowWriter of a table whose sources are the shards of a site, or else all sites.
 type rowSummer struct {
 	table     *Table
 	sumsSites bool
-	sums      map[string]*sumRow
-	chunks    []*[partsPerChunk]rowPart
-	lastID    partID
-	details   map[partID]*protocol.PoolDetails
-	// freeBySite is a buffer.
-	freeBySite []int64
+	indexes   map[string]int32
+	// parts is indexed by row, and with sumsSites then by site.
+	parts   [][]rowPart
+	details map[partKey]*protocol.PoolDetails
+	// staleSums is the bit set of the rows whose parts have changed since finishChanges.
+	staleSums []uint64
+	// sum is a buffer.
+	sum protocol.PoolFigures
 }
 
 func newRowSummer(table *Table, sumsSites bool) *rowSummer {
-	return &rowSummer{table: table, sumsSites: sumsSites, sums: map[string]*sumRow{}, details: map[partID]*protocol.PoolDetails{}}
+	return &rowSummer{table: table, sumsSites: sumsSites, indexes: map[string]int32{}, details: map[partKey]*protocol.PoolDetails{}}
 }
 
-func (summer *rowSummer) getPart(id partID) *rowPart {
-	return &summer.chunks[id/partsPerChunk][id%partsPerChunk]
-}
-
-// findPart returns 0 if the source has never sent the pool.
-func (summer *rowSummer) findPart(sum *sumRow, from *source) partID {
-	id := sum.firstID
-	for id != 0 && int(summer.getPart(id).sourceIndex) != from.index {
-		id = summer.getPart(id).nextID
-	}
-	return id
-}
-
-func (summer *rowSummer) putFigures(from *source, figures *protocol.PoolFigures) {
-	sum := summer.sums[figures.Pool]
-	if sum == nil {
-		sum = &sumRow{row: row{Value: protocol.PoolFigures{Pool: strings.Clone(figures.Pool)}}}
-		summer.sums[sum.Value.Pool] = sum
-	}
-	id := summer.findPart(sum, from)
-	if id == 0 {
-		if summer.lastID++; int(summer.lastID/partsPerChunk) == len(summer.chunks) {
-			summer.chunks = append(summer.chunks, new([partsPerChunk]rowPart))
+func (summer *rowSummer) findOrAddRow(name []byte) int32 {
+	index, isFound := summer.indexes[string(name)]
+	if !isFound {
+		pool := string(name)
+		index, summer.parts = summer.table.rows.addRow(pool), append(summer.parts, nil)
+		if index%64 == 0 {
+			summer.staleSums = append(summer.staleSums, 0)
 		}
-		id = summer.lastID
-		summer.getPart(id).nextID, sum.firstID = sum.firstID, id
+		if summer.indexes[pool] = index; summer.sumsSites {
+			summer.parts[index] = make([]rowPart, 0, len(summer.table.sources))
+		}
 	}
-	summer.setPart(id, from, figures)
-	summer.updateSum(sum)
+	return index
 }
 
-func (summer *rowSummer) setPart(id partID, from *source, figures *protocol.PoolFigures) {
-	part := summer.getPart(id)
-	if figures.Details != nil {
-		summer.details[id] = figures.Details
+// findPart returns nil if the source has never sent the pool.
+func (summer *rowSummer) findPart(index int32, from *source) *rowPart {
+	parts := summer.parts[index]
+	for partIndex := range parts {
+		if int(parts[partIndex].sourceIndex) == from.index {
+			return &parts[partIndex]
+		}
+	}
+	return nil
+}
+
+func (summer *rowSummer) findOrAddPart(index int32, from *source) *rowPart {
+	parts := &summer.parts[index]
+	if summer.sumsSites {
+		for len(*parts) <= from.index {
+			*parts = append(*parts, rowPart{sourceIndex: uint16(len(*parts))})
+		}
+		return &(*parts)[from.index]
+	}
+	if part := summer.findPart(index, from); part != nil {
+		return part
+	}
+	*parts = append(*parts, rowPart{sourceIndex: uint16(from.index)})
+	return &(*parts)[len(*parts)-1]
+}
+
+func (summer *rowSummer) putFigures(from *source, index int32, figures *protocol.PoolFigures, hasSettings bool) {
+	part := summer.findOrAddPart(index, from)
+	part.allocated, part.held, part.free, part.attemptRate, part.flags = figures.Allocated, figures.Held, figures.Free, figures.AttemptRate, figures.Flags
+	if part.snapshotCount = from.snapshotCount; hasSettings && summer.setSettings(index, part, figures) {
+		summer.updateSum(index, true)
+	} else {
+		summer.staleSums[index/64] |= 1 << (index % 64)
+	}
+}
+
+// finishChanges sums in the order of the rows, because that of a source costs several cache misses for each.
+func (summer *rowSummer) finishChanges() {
+	for wordIndex, word := range summer.staleSums {
+		for ; word != 0; word &= word - 1 {
+			summer.updateSum(int32(wordIndex*64+bits.TrailingZeros64(word)), false)
+		}
+	}
+	clear(summer.staleSums)
+}
+
+func (summer *rowSummer) setSettings(index int32, part *rowPart, figures *protocol.PoolFigures) (hasChanged bool) {
+	if stored := summer.getSettings(index, part); stored.HasEqualSettings(figures) {
+		return false
+	}
+	if key := (partKey{index, int32(part.sourceIndex)}); figures.Details != nil {
+		summer.details[key] = figures.Details
 	} else if part.hasDetails {
-		delete(summer.details, id)
+		delete(summer.details, key)
 	}
-	*part = rowPart{
-		limit: figures.Limit, allocated: figures.Allocated, held: figures.Held, free: figures.Free, knownLimit: figures.KnownLimit,
-		knownLimitVersion: figures.KnownLimitVersion, attemptRate: figures.AttemptRate, flags: figures.Flags, hasDetails: figures.Details != nil,
-		nextID: part.nextID, snapshotCount: uint32(from.snapshotCount), sourceIndex: uint16(from.index),
-	}
+	part.limit, part.knownLimit, part.knownLimitVersion, part.hasDetails = figures.Limit, figures.KnownLimit, figures.KnownLimitVersion, figures.Details != nil
+	return true
 }
 
-func (summer *rowSummer) getFigures(id partID) protocol.PoolFigures {
-	part := summer.getPart(id)
-	figures := protocol.PoolFigures{
-		Limit: part.limit, Allocated: part.allocated, Held: part.held, Free: part.free, KnownLimit: part.knownLimit,
-		KnownLimitVersion: part.knownLimitVersion, AttemptRate: part.attemptRate, Flags: part.flags,
-	}
+func (summer *rowSummer) getSettings(index int32, part *rowPart) protocol.PoolFigures {
+	settings := protocol.PoolFigures{Limit: part.limit, KnownLimit: part.knownLimit, KnownLimitVersion: part.knownLimitVersion}
 	if part.hasDetails {
-		figures.Details = summer.details[id]
+		settings.Details = summer.details[partKey{index, int32(part.sourceIndex)}]
 	}
-	return figures
+	return settings
 }
-
-func (*rowSummer) startSnapshot(*source) {}
 
 func (summer *rowSummer) finishSnapshot(from *source) {
-	for _, sum := range summer.sums {
-		if id := summer.findPart(sum, from); id != 0 && summer.getPart(id).snapshotCount != uint32(from.snapshotCount) {
-			summer.setPart(id, from, &protocol.PoolFigures{})
-			summer.updateSum(sum)
+	for index := range int32(len(summer.parts)) {
+		if part := summer.findPart(index, from); part != nil && part.snapshotCount != from.snapshotCount {
+			summer.putFigures(from, index, &protocol.PoolFigures{}, true)
 		}
 	}
 }
@@ -122,54 +133,45 @@ func (summer *rowSummer) handleFailureChange(from *source) {
 	if summer.sumsSites { // Readers omit the free units of a stale site.
 		return
 	}
-	for _, sum := range summer.sums {
-		if summer.findPart(sum, from) != 0 {
-			summer.updateSum(sum)
+	for index := range int32(len(summer.parts)) {
+		if summer.findPart(index, from) != nil {
+			summer.updateSum(index, false)
 		}
 	}
 }
 
 // updateSum keeps the last figures of a failing shard as the best estimate, except for its free units.
-func (summer *rowSummer) updateSum(sum *sumRow) {
-	var total protocol.PoolFigures
-	freeBySite := summer.freeBySite[:0]
-	for id := sum.firstID; id != 0; id = summer.getPart(id).nextID {
-		part, sourceIndex := summer.getFigures(id), int(summer.getPart(id).sourceIndex)
+func (summer *rowSummer) updateSum(index int32, sumsSettings bool) {
+	sum, parts := &summer.sum, summer.parts[index]
+	*sum = protocol.PoolFigures{FreeBySite: sum.FreeBySite[:0]}
+	for partIndex := range parts {
+		part := &parts[partIndex]
+		sum.Allocated, sum.Held, sum.AttemptRate, sum.Flags = sum.Allocated+part.allocated, sum.Held+part.held, sum.AttemptRate+part.attemptRate, sum.Flags|part.flags
 		if summer.sumsSites {
-			freeBySite = append(freeBySite, make([]int64, max(sourceIndex+1-len(freeBySite), 0))...)
-			freeBySite[sourceIndex] = part.Free
-		} else if summer.table.sources[sourceIndex].isFailing {
-			part.Free = 0
+			for len(sum.FreeBySite) <= int(part.sourceIndex) {
+				sum.FreeBySite = append(sum.FreeBySite, 0)
+			}
+			sum.Free, sum.FreeBySite[part.sourceIndex] = sum.Free+part.free, part.free
+		} else if !summer.table.sources[part.sourceIndex].isFailing {
+			sum.Free += part.free
 		}
-		addFigures(&total, &part)
+		if sumsSettings {
+			addSettings(sum, summer.getSettings(index, part))
+		}
 	}
-	summer.freeBySite = freeBySite
-	if !slices.Equal(freeBySite, sum.Value.FreeBySite) {
-		total.FreeBySite = slices.Clone(freeBySite)
-	} else if total.FreeBySite = sum.Value.FreeBySite; hasEqualTotals(&total, &sum.Value) {
-		return // A source's snapshot thus reaches no follower of this table.
-	}
-	summer.table.rows.setFigures(&sum.row, total)
+	summer.table.rows.setFigures(index, sum, sumsSettings)
 }
 
-// addFigures is addCounters without its copies, which only the rare details need.
-func addFigures(sum, part *protocol.PoolFigures) {
-	if flags := sum.Flags | part.Flags; sum.Details != nil || part.Details != nil {
-		*sum = protocol.MakePoolFigures(new(addCounters(sum.GetCounters(), part.GetCounters())), false)
-		sum.Flags = flags
+// addSettings is addCounters without its copies, which only the rare details need.
+func addSettings(sum *protocol.PoolFigures, part protocol.PoolFigures) {
+	if sum.Details != nil || part.Details != nil {
+		merged := protocol.MakePoolFigures(new(addCounters(sum.GetCounters(), part.GetCounters())), false)
+		sum.CopySettings(&merged)
 		return
 	}
-	sum.Limit, sum.Allocated, sum.Held, sum.Free = sum.Limit+part.Limit, sum.Allocated+part.Allocated, sum.Held+part.Held, sum.Free+part.Free
-	sum.AttemptRate, sum.Flags = sum.AttemptRate+part.AttemptRate, sum.Flags|part.Flags
+	sum.Limit += part.Limit
 	known := protocol.KnownLimit{Version: sum.KnownLimitVersion, Limit: sum.KnownLimit}
 	if known.IsReplacedBy(&protocol.KnownLimit{Version: part.KnownLimitVersion, Limit: part.KnownLimit}) {
 		sum.KnownLimitVersion, sum.KnownLimit = part.KnownLimitVersion, part.KnownLimit
 	}
-}
-
-// hasEqualTotals ignores Pool and FreeBySite.
-func hasEqualTotals(left, right *protocol.PoolFigures) bool {
-	return left.Limit == right.Limit && left.Allocated == right.Allocated && left.Held == right.Held && left.Free == right.Free &&
-		left.KnownLimit == right.KnownLimit && left.KnownLimitVersion == right.KnownLimitVersion && left.AttemptRate == right.AttemptRate &&
-		left.Flags == right.Flags && (left.Details == right.Details || reflect.DeepEqual(left.Details, right.Details))
 }

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
@@ -15,7 +16,9 @@ func newSummedTable(sourceCount int, sumsSites bool) (*Table, *rowSummer) {
 	for index := range sourceCount {
 		table.sources = append(table.sources, &source{index: index})
 	}
-	return table, newRowSummer(table, sumsSites)
+	summer := newRowSummer(table, sumsSites)
+	table.writer = summer
+	return table, summer
 }
 
 func drawFigures(random *rand.Rand, pool string) protocol.PoolFigures {
@@ -37,11 +40,13 @@ func TestSumsMatchAddCountersAndChangeOnlyWithTheirFigures(t *testing.T) {
 		table, summer := newSummedTable(sourceCount, sumsSites)
 		previous := map[string]protocol.PoolFigures{}
 		for range 40_000 {
-			pool, sourceIndex := fmt.Sprint(random.IntN(partsPerChunk)), random.IntN(sourceCount)
-			figures, version := parts[pool], table.rows.log.GetVersion()
+			pool, sourceIndex := fmt.Sprint(random.IntN(4*rowsPerChunk)), random.IntN(sourceCount)
+			figures, version := parts[pool], table.rows.version
 			figures[sourceIndex] = drawFigures(random, pool)
 			parts[pool] = figures
-			summer.putFigures(table.sources[sourceIndex], &figures[sourceIndex])
+			rowIndex := summer.findOrAddRow([]byte(pool))
+			summer.putFigures(table.sources[sourceIndex], rowIndex, &figures[sourceIndex], true)
+			summer.finishChanges()
 			var counters protocol.PoolCounters
 			var flags protocol.PoolFlags
 			var freeBySite []int64
@@ -53,8 +58,8 @@ func TestSumsMatchAddCountersAndChangeOnlyWithTheirFigures(t *testing.T) {
 			}
 			expected := protocol.MakePoolFigures(&counters, false)
 			expected.Flags, expected.FreeBySite = flags, freeBySite
-			hasChanged := table.rows.log.GetVersion() > version
-			if sum := summer.sums[pool].Value; !reflect.DeepEqual(sum, expected) || hasChanged == reflect.DeepEqual(previous[pool], expected) {
+			hasChanged := table.rows.version > version
+			if sum := table.rows.getRow(rowIndex).figures; !reflect.DeepEqual(sum, expected) || hasChanged == reflect.DeepEqual(previous[pool], expected) {
 				t.Fatalf("got sum=%+v with hasChanged=%t, expected %+v after %+v", sum, hasChanged, expected, previous[pool])
 			}
 			previous[pool] = expected
@@ -62,53 +67,73 @@ func TestSumsMatchAddCountersAndChangeOnlyWithTheirFigures(t *testing.T) {
 	}
 }
 
-// BenchmarkChangedRow reports the CPU time of one changed row, out of 130,000, in each step from a site's table to a node's.
+// BenchmarkChangedRow reports the CPU time of one changed row in each step from a shard to a node's table. A page of a table has
+// half of 130,000 pools, and each source has them in another order.
 func BenchmarkChangedRow(b *testing.B) {
-	const poolCount, siteCount, rowsPerPage = 130_000, 5, 10_000
+	const poolCount, siteCount = 130_000, 5
 	random := rand.New(rand.NewPCG(1, 2))
-	var pages [][]byte
-	for indexes := range slices.Chunk(random.Perm(poolCount), rowsPerPage) {
-		page := &protocol.ChangePage{}
-		for _, index := range indexes {
-			counters := protocol.PoolCounters{Pool: fmt.Sprintf("show-%03d.section-%03d", index/325, index%325), Limit: 180, Free: 36}
-			page.Pools = append(page.Pools, protocol.MakePoolFigures(&counters, true))
-		}
-		encoded, _ := page.MarshalMsg(nil)
-		pages = append(pages, encoded)
-	}
-	table, summer := newSummedTable(siteCount, true)
-	pageCount := 0
-	applyPage := func(writer rowWriter) {
-		var page protocol.ChangePage
-		if _, err := page.UnmarshalMsg(pages[pageCount%len(pages)]); err != nil {
-			b.Fatal(err)
-		}
-		pageCount++
-		for index := range page.Pools {
-			page.Pools[index].Free += int64(pageCount)
-			writer.putFigures(table.sources[pageCount%siteCount], &page.Pools[index])
-		}
-	}
-	copier := &rowCopier{rows: &rowSet{}}
-	for _, writer := range []rowWriter{summer, copier} {
-		for range siteCount * len(pages) {
-			applyPage(writer)
-		}
-	}
-	table.isLoaded = true
-	table.isPolling.Store(true)
-	var buffer []byte
-	for name, handlePage := range map[string]func(){
-		"sum": func() { applyPage(summer) }, "copy": func() { applyPage(copier) },
-		"send": func() {
-			buffer, _ = table.ReadChanges(protocol.ChangePosition{Epoch: table.epoch, Version: table.rows.log.GetVersion() - rowsPerPage}).MarshalMsg(buffer[:0])
-		},
-	} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				handlePage()
+	// makePages returns a snapshot, and pages of changes.
+	makePages := func(isShard bool, details *protocol.PoolDetails, siteCount int) (pages [5]protocol.ChangePage) {
+		var previousIndexes [len(pages)]int
+		for index, pool := range random.Perm(poolCount) {
+			for pageIndex := range pages {
+				figures := protocol.PoolFigures{Pool: fmt.Sprintf("show-%03d.section-%03d", pool/325, pool%325), Limit: 180, Allocated: random.Int64N(180), Details: details}
+				if figures.FreeBySite = make([]int64, siteCount); pageIndex > 0 && random.IntN(2) == 0 {
+					continue
+				} else if isShard {
+					pages[pageIndex].AddPool(figures)
+				} else {
+					pages[pageIndex].AppendRow(index-previousIndexes[pageIndex], pageIndex == 0, &figures)
+					previousIndexes[pageIndex] = index
+				}
 			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowsPerPage), "ns/row")
+		}
+		return pages
+	}
+	measurePages := func(name string, handlePage func(pageIndex int) *protocol.ChangePage) {
+		b.Run(name, func(b *testing.B) {
+			rowCount, size := 0, 0
+			for pageIndex := 0; b.Loop(); pageIndex++ {
+				page := handlePage(pageIndex)
+				rowCount, size = rowCount+page.RowCount, size+len(page.Rows)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(rowCount), "ns/row")
+			b.ReportMetric(float64(size)/float64(rowCount), "B/row")
 		})
 	}
+	measureTable := func(name string, table *Table, makePages func() [5]protocol.ChangePage) {
+		applyPage := func(from *source, page *protocol.ChangePage) *protocol.ChangePage {
+			if err := table.applyPage(from, page, time.Now()); err != nil {
+				b.Fatal(err)
+			}
+			return page
+		}
+		var pages [][5]protocol.ChangePage
+		for index, from := range table.sources {
+			pages = append(pages, makePages())
+			applyPage(from, &pages[index][0])
+		}
+		measurePages(name, func(pageIndex int) *protocol.ChangePage {
+			return applyPage(table.sources[pageIndex%len(pages)], &pages[pageIndex%len(pages)][1+pageIndex/len(pages)%4])
+		})
+	}
+	for name, details := range map[string]*protocol.PoolDetails{"shards": nil, "shards with details": {Sale: protocol.SaleStatus{OpensAtMillis: 1e12}}} {
+		table, _ := newSummedTable(2, false)
+		measureTable(name, table, func() [5]protocol.ChangePage { return makePages(true, details, 0) })
+	}
+	sums, _ := newSummedTable(siteCount, true)
+	measureTable("sites", sums, func() [5]protocol.ChangePage { return makePages(false, nil, 0) })
+	follower := NewFollower(nil)
+	measureTable("copy", follower, func() [5]protocol.ChangePage { return makePages(false, nil, siteCount) })
+	version := follower.rows.version
+	for index := range int32(poolCount) {
+		if random.IntN(2) == 0 {
+			follower.rows.recordChange(index, false)
+		}
+	}
+	measurePages("send", func(int) *protocol.ChangePage {
+		page := &protocol.ChangePage{Next: protocol.ChangePosition{Version: version}}
+		follower.rows.addChanges(page)
+		return page
+	})
 }

@@ -1,6 +1,7 @@
 package poolview
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,8 @@ import (
 const (
 	// aggregatorCandidateCount bounds a site's active aggregators, and the shards probed while it is down.
 	aggregatorCandidateCount = 3
+	// maxDirectFollowerCount is the size of the largest site whose nodes follow its aggregator without relays.
+	maxDirectFollowerCount = 10
 	// followedAggregatorTimeout lets the router end the request, and thus tell a slow shard from an unreachable one.
 	followedAggregatorTimeout = 2 * timing.NodeCallTimeout
 )
@@ -25,6 +28,8 @@ type aggregatorSelector struct {
 	failureCount          atomic.Int64
 	// hasResponded is set once the current candidate has responded to fetchChanges.
 	hasResponded atomic.Bool
+	// Unless follower is nil, the candidates of fetchChanges in a large site are the relays of that node.
+	follower *topology.NodeID
 }
 
 func newAggregatorSelector(cluster *topology.Cluster, siteIndex int) *aggregatorSelector {
@@ -43,11 +48,22 @@ func (selector *aggregatorSelector) selectShard() (shard topology.ShardID, recor
 	return topology.MakeShardID(selector.siteIndex, selector.shardCount-1-offset), recordFailure
 }
 
+// selectRelay returns the current one of the follower's relays. A site has the square root of its shardCount of them, so
+// that the aggregator and each relay send about equally many copies.
+func (selector *aggregatorSelector) selectRelay(shardCount int) topology.ShardID {
+	relayCount := int(math.Ceil(math.Sqrt(float64(shardCount))))
+	relayIndex := (selector.follower.GetIndex() + int(selector.failureCount.Load()%aggregatorCandidateCount)) % relayCount
+	return topology.MakeShardID(selector.siteIndex, shardCount-1-(2*relayIndex+1)*shardCount/(2*relayCount))
+}
+
 // fetchChanges reads a table of the current candidate. A move costs a snapshot and starts another aggregator, so it leaves
 // a candidate that has responded only if that is unreachable, and never after a timeout or a refusal.
 func (selector *aggregatorSelector) fetchChanges(backend *MapTracker, firstResponseTimeout time.Duration, query protocol.Query) (page *protocol.ChangePage, hasFailed bool) {
 	shard, recordFailure := selector.selectShard()
 	query.Shard = shard
+	if sites := backend.GetCluster().Sites; selector.follower != nil && selector.siteIndex < len(sites) && sites[selector.siteIndex].ShardCount > maxDirectFollowerCount {
+		query.Shard, query.ReadsRelay = selector.selectRelay(sites[selector.siteIndex].ShardCount), true
+	}
 	timeout, isFollowed := firstResponseTimeout, selector.hasResponded.Load()
 	if isFollowed {
 		timeout = followedAggregatorTimeout

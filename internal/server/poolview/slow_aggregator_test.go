@@ -45,7 +45,7 @@ func (cluster *testCluster) startFollowers(fault *siteReadFault) (views []*View)
 	for siteIndex := range cluster.layout.Sites {
 		backend := fault.wrapBackend(cluster.makeBackend(siteIndex))
 		cluster.restartAggregators(siteIndex, backend)
-		views = append(views, New(backend, siteIndex), New(backend, siteIndex))
+		views = append(views, New(backend, topology.MakeNodeID(siteIndex, 0)), New(backend, topology.MakeNodeID(siteIndex, 1)))
 	}
 	keepPolling(views, 3*time.Second)
 	fault.snapshotCount.Store(0)
@@ -81,7 +81,7 @@ func TestSlownessStartsNoAggregatorAndNoSnapshot(t *testing.T) {
 			fault.delay.Store(0)
 		},
 	} {
-		runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+		checkSlowness := func(t *testing.T, cluster *testCluster) {
 			var fault siteReadFault
 			views := cluster.startFollowers(&fault)
 			startFault(&fault, views[0])
@@ -95,7 +95,9 @@ func TestSlownessStartsNoAggregatorAndNoSnapshot(t *testing.T) {
 			if status, _ := views[0].GetPool("show"); !status.Complete {
 				t.Errorf("%s: got status=%+v after the fault", name, status)
 			}
-		})
+		}
+		runOnCluster(t, 3, checkSlowness)
+		runOnCluster(t, maxDirectFollowerCount+1, checkSlowness)
 	}
 }
 

@@ -1,6 +1,7 @@
 package poolview
 
 import (
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
@@ -30,9 +31,12 @@ type source struct {
 	fetch    FetchChanges
 
 	position protocol.ChangePosition
-	coverage coverage
+	// passCoverage is that of the pages so far of a table's unfinished pass.
+	coverage, passCoverage coverage
+	// rowIndexes has the index in this table of each row of the source.
+	rowIndexes []int32
 	// snapshotCount counts the epochs of position.
-	snapshotCount int
+	snapshotCount uint32
 	isInSnapshot  bool
 	// isCurrent is set if the last response left no change unread.
 	isCurrent bool
@@ -68,26 +72,36 @@ func (table *Table) startPoll(polled *source) {
 	go func() {
 		page := polled.fetch(since)
 		failureTimer.Stop()
-		table.mutex.Lock()
-		defer table.mutex.Unlock()
-		isPending = false
-		polled.requestCount--
-		switch {
-		case sentAt.Before(polled.lastSentAt) || snapshotCount != polled.snapshotCount: // Another response has overtaken this one.
-		case page == nil:
-			table.recordFailure(polled, sentAt)
-		case page.IsLoading:
-			polled.failureCount, polled.isCurrent = 0, false
-			polled.isLoaded = polled.isLoaded && table.rows.log.GetVersion() > 0 // Readers of an empty table gain by waiting.
-		case page.Next.Epoch != polled.position.Epoch || page.Next.Version >= polled.position.Version:
-			table.applyPage(polled, page, sentAt)
-		}
-		isOverdue := page == nil && time.Since(sentAt) >= table.policy.interval
-		if (isOverdue || page != nil && !polled.isCurrent) && table.isPolling.Load() {
-			table.startPoll(polled)
-		}
-		table.updateCoverage()
+		upkeep.runTurn(func() {
+			table.mutex.Lock()
+			defer table.mutex.Unlock()
+			isPending = false
+			table.finishPoll(polled, page, sentAt, snapshotCount)
+		})
 	}()
+}
+
+// finishPoll takes the source's snapshotCount at sentAt.
+func (table *Table) finishPoll(polled *source, page *protocol.ChangePage, sentAt time.Time, snapshotCount uint32) {
+	polled.requestCount--
+	switch {
+	case sentAt.Before(polled.lastSentAt) || snapshotCount != polled.snapshotCount: // Another response has overtaken this one.
+	case page == nil:
+		table.recordFailure(polled, sentAt)
+	case page.IsLoading:
+		polled.failureCount, polled.isCurrent = 0, false
+		polled.isLoaded = polled.isLoaded && table.rows.rowCount > 0 // Readers of an empty table gain by waiting.
+	case page.Next.Epoch != polled.position.Epoch || page.Next.Version >= polled.position.Version:
+		if table.applyPage(polled, page, sentAt) != nil {
+			page, polled.position, polled.isCurrent = nil, protocol.ChangePosition{}, false
+			table.recordFailure(polled, sentAt)
+		}
+	}
+	isOverdue := page == nil && time.Since(sentAt) >= table.policy.interval
+	if (isOverdue || page != nil && (!polled.isCurrent || page.IsLongPoll)) && table.isPolling.Load() {
+		table.startPoll(polled)
+	}
+	table.updateCoverage()
 }
 
 func (table *Table) recordFailure(failed *source, sentAt time.Time) {
@@ -106,26 +120,46 @@ func (table *Table) setLoaded(loaded *source, isFailing bool) {
 	}
 }
 
-func (table *Table) applyPage(from *source, page *protocol.ChangePage, sentAt time.Time) {
+func (table *Table) applyPage(from *source, page *protocol.ChangePage, sentAt time.Time) error {
+	defer table.writer.finishChanges()
 	if page.Next.Epoch != from.position.Epoch {
 		from.isInSnapshot = from.snapshotCount > 0 // The first one replaces nothing.
+		from.position, from.rowIndexes = protocol.ChangePosition{}, from.rowIndexes[:0]
 		from.snapshotCount++
-		table.writer.startSnapshot(from)
 	}
-	for index := range page.Pools {
-		table.writer.putFigures(from, &page.Pools[index])
+	if err := page.VisitRows(func(changed *protocol.Row) error { return table.applyRow(from, changed) }); err != nil {
+		return err
 	}
 	covered := decodeCoverage(page, sentAt)
+	if from.position.NextIndex > 0 && !failpoint.IsEnabled("partial_page_renews_age") { // The rows of earlier pages may have changed again.
+		covered.includeOlder(from.passCoverage)
+	}
 	if page.HasMore && !failpoint.IsEnabled("partial_page_renews_age") {
+		from.passCoverage = coverage{slices.Clone(covered.sites), covered.conditions}
 		covered.includeOlder(from.coverage)
 	}
 	from.position, from.coverage, from.isCurrent, from.lastSentAt, from.failureCount = page.Next, covered, !page.HasMore, sentAt, 0
 	if page.HasMore {
-		return
+		return nil
 	}
 	if from.isInSnapshot && !failpoint.IsEnabled("snapshot_keeps_old_rows") {
 		from.isInSnapshot = false
 		table.writer.finishSnapshot(from)
 	}
 	table.setLoaded(from, false)
+	table.rows.version++ // A new age also ends the long polls.
+	return nil
+}
+
+func (table *Table) applyRow(from *source, changed *protocol.Row) error {
+	if changed.IsFull && changed.Index == len(from.rowIndexes) {
+		from.rowIndexes = append(from.rowIndexes, 0)
+	} else if changed.Index >= len(from.rowIndexes) {
+		return protocol.ErrMalformedRow
+	}
+	if changed.IsFull {
+		from.rowIndexes[changed.Index] = table.writer.findOrAddRow(changed.Name)
+	}
+	table.writer.putFigures(from, from.rowIndexes[changed.Index], &changed.Figures, changed.IsFull)
+	return nil
 }

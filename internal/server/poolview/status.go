@@ -61,8 +61,8 @@ func (table *Table) GetPool(pool string, notBefore time.Time) (distribution Dist
 
 // findFigures requires the mutex.
 func (table *Table) findFigures(pool string) *protocol.PoolFigures {
-	if found, isFound := table.rows.byName.Get(pool); isFound {
-		return &found.Value
+	if index, isFound := table.rows.indexes.Get(pool); isFound {
+		return &table.rows.getRow(index).figures
 	}
 	return &protocol.PoolFigures{Pool: pool}
 }

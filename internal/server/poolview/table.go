@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// maxPageBytes bounds a page of changes, by estimateSize.
-	maxPageBytes = 1 << 20
-	minRowSize   = 48
 	// loadingPageDelay is how long a request for changes waits for a table that is loading. It is below every request's timeout.
 	loadingPageDelay = 400 * time.Millisecond
 	// maxWaiterCount bounds the reads that wait for a newer reading of a loaded table. The others get incomplete figures at
@@ -192,32 +189,18 @@ func (table *Table) ReadChanges(since protocol.ChangePosition) *protocol.ChangeP
 
 func (table *Table) readPage(since protocol.ChangePosition, receivedAt time.Time) *protocol.ChangePage {
 	table.waitUntilLoaded(receivedAt.Add(loadingPageDelay))
-	table.mutex.RLock()
-	defer table.mutex.RUnlock()
-	if !table.isLoaded { // Partial sums would replace the follower's better ones, and would all be sent again.
-		return &protocol.ChangePage{IsLoading: true}
-	}
-	if since.Epoch != table.epoch {
-		since = protocol.ChangePosition{Epoch: table.epoch}
-	}
-	covered, size := &table.coverage, 0
-	page := &protocol.ChangePage{Next: since, Sites: covered.encodeSites(receivedAt), HasRecentTerm: covered.hasRecentTerm, HasFrozenShard: covered.hasFrozenShard}
-	page.Pools = make([]protocol.PoolFigures, 0, min(table.rows.log.GetMaxChangeCount(since.Version), maxPageBytes/minRowSize))
-	for changed := range table.rows.log.RangeChanges(since.Version) {
-		if page.HasMore = size >= maxPageBytes; page.HasMore {
-			break
+	page := &protocol.ChangePage{}
+	upkeep.runTurn(func() {
+		table.mutex.RLock()
+		defer table.mutex.RUnlock()
+		if page.IsLoading = !table.isLoaded; page.IsLoading { // Partial sums would replace the follower's better ones, and would all be sent again.
+			return
 		}
-		page.Pools, page.Next.Version = append(page.Pools, changed.Value), changed.GetVersion()
-		size += estimateSize(&changed.Value)
-	}
+		if page.Next = since; since.Epoch != table.epoch {
+			page.Next = protocol.ChangePosition{Epoch: table.epoch}
+		}
+		page.Sites, page.HasRecentTerm, page.HasFrozenShard = table.coverage.encodeSites(receivedAt), table.coverage.hasRecentTerm, table.coverage.hasFrozenShard
+		table.rows.addChanges(page)
+	})
 	return page
-}
-
-// estimateSize returns more than half of the encoded size of figures.
-func estimateSize(figures *protocol.PoolFigures) int {
-	size := minRowSize + len(figures.Pool) + 5*len(figures.FreeBySite)
-	if details := figures.Details; details != nil {
-		size += details.Msgsize() / 2
-	}
-	return size
 }

@@ -103,10 +103,10 @@ func TestUnfinishedPagesDoNotRenewTheAge(t *testing.T) {
 	})
 }
 
-// One shard's allocated count is the time. Faults hit random shards, and every other one hits that shard.
+// One shard's allocated count is the time. Faults hit random shards, and every other one hits that shard. The last two seeds have relays.
 func TestNoStaleFigureIsCompleteThroughFaults(t *testing.T) {
-	for seed := range uint64(6) {
-		runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+	for seed := range uint64(8) {
+		runOnCluster(t, 3+int(seed/6)*(maxDirectFollowerCount-2), func(t *testing.T, cluster *testCluster) {
 			random, shards, startedAt := rand.New(rand.NewPCG(seed, 0)), cluster.layout.ListShards(), time.Now()
 			cluster.createPool("show", protocol.MaxUnits)
 			clock, healedAt := cluster.selectRemoteShard("show", int(seed%3)), startedAt.Add(30*time.Second)
@@ -199,13 +199,13 @@ func TestNodeFollowsAnotherSiteWhileItsOwnIsDown(t *testing.T) {
 }
 
 // makeCatalogSource has poolCount pools in five sites.
-func makeCatalogSource(poolCount int, namePrefix string) FetchChanges {
+func makeCatalogSource(poolCount int, namePrefix string, details *protocol.PoolDetails) FetchChanges {
 	return func(since protocol.ChangePosition) *protocol.ChangePage {
 		page := &protocol.ChangePage{Next: protocol.ChangePosition{Epoch: 1, Version: since.Version + 1}, Sites: []protocol.SiteCoverage{{IsComplete: true}}}
-		for index := 0; index < poolCount && since.Version < 3; index++ { // Repeated changes give the log its full size.
+		for index := 0; index < poolCount && since.Version == 0; index++ {
 			figures := protocol.MakePoolFigures(&protocol.PoolCounters{Pool: fmt.Sprintf("%s%06d", namePrefix, index), Limit: 10}, true)
-			figures.FreeBySite = make([]int64, 5)
-			page.Pools, page.HasMore = append(page.Pools, figures), true
+			figures.FreeBySite, figures.Details, page.HasMore = make([]int64, 5), details, true
+			page.AddPool(figures)
 		}
 		return page
 	}
@@ -220,31 +220,24 @@ func TestTableTakesUnder300BytesPerPool(t *testing.T) {
 			runtime.ReadMemStats(&stats)
 			return int(stats.HeapAlloc)
 		}
-		initialBytes, table := getHeapBytes(), NewFollower(makeCatalogSource(poolCount, "show-123/section-"))
+		initialBytes, table := getHeapBytes(), NewFollower(makeCatalogSource(poolCount, "show-123/section-", nil))
 		table.markAsUsed()
 		time.Sleep(2 * idleTimeout)
 		bytesPerPool := (getHeapBytes() - initialBytes) / poolCount
 		table.mutex.RLock()
 		defer table.mutex.RUnlock()
-		if t.Logf("bytesPerPool=%d", bytesPerPool); bytesPerPool >= 300 || table.rows.byName.Len() != poolCount {
-			t.Errorf("got bytesPerPool=%d for rowCount=%d", bytesPerPool, table.rows.byName.Len())
+		if t.Logf("bytesPerPool=%d", bytesPerPool); bytesPerPool >= 300 || table.rows.indexes.Len() != poolCount {
+			t.Errorf("got bytesPerPool=%d for rowCount=%d", bytesPerPool, table.rows.indexes.Len())
 		}
 	})
 }
 
 func TestPagesOfClosedPoolsAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fetchCatalog := makeCatalogSource(8000, "a")
 		details := &protocol.PoolDetails{Sale: protocol.SaleStatus{LastCall: &protocol.SaleCall{ID: strings.Repeat("a", 255)}}}
-		page := NewFollower(func(since protocol.ChangePosition) *protocol.ChangePage {
-			page := fetchCatalog(since)
-			for index := range page.Pools {
-				page.Pools[index].Details = details
-			}
-			return page
-		}).ReadChanges(protocol.ChangePosition{})
-		if encoded, _ := page.MarshalMsg(nil); len(encoded) > 2*maxPageBytes || len(page.Pools) == 0 {
-			t.Errorf("a page of rowCount=%d has %d bytes", len(page.Pools), len(encoded))
+		page := NewFollower(makeCatalogSource(8000, "a", details)).ReadChanges(protocol.ChangePosition{})
+		if encoded, _ := page.MarshalMsg(nil); len(encoded) > 2*maxPageBytes || page.RowCount == 0 {
+			t.Errorf("a page of rowCount=%d has %d bytes", page.RowCount, len(encoded))
 		}
 		time.Sleep(3 * idleTimeout)
 	})
@@ -253,7 +246,7 @@ func TestPagesOfClosedPoolsAreBounded(t *testing.T) {
 func TestSnapshotComesInBoundedPages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const poolCount = 12_000
-		original := NewFollower(makeCatalogSource(poolCount, strings.Repeat("a", 240)))
+		original := NewFollower(makeCatalogSource(poolCount, strings.Repeat("a", 240), nil))
 		follower := NewFollower(func(since protocol.ChangePosition) *protocol.ChangePage {
 			encoded, _ := original.ReadChanges(since).MarshalMsg(nil)
 			page := &protocol.ChangePage{}
@@ -322,13 +315,14 @@ func TestFewReadsWaitForALaggingTable(t *testing.T) {
 }
 
 func TestFirstStatusTakesAtMostThreeSecondsWhileASiteHangs(t *testing.T) {
-	for siteIndex := range 5 {
-		runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+	for index := range 10 {
+		siteIndex, shardCount := index%5, []int{3, maxDirectFollowerCount + 1}[index/5]
+		runOnCluster(t, shardCount, func(t *testing.T, cluster *testCluster) {
 			cluster.cutOriginSite()
 			cluster.setCounters(cluster.selectRemoteShard("show", 0), protocol.PoolCounters{Pool: "show", Free: 4, KnownLimit: protocol.KnownLimit{Limit: 10}})
 			calledAt := time.Now()
 			if status, _ := cluster.newView(siteIndex).GetPool("show"); status.Available != 4 || time.Since(calledAt) > 3*time.Second {
-				t.Errorf("siteIndex=%d: got status=%+v after %s", siteIndex, status, time.Since(calledAt))
+				t.Errorf("siteIndex=%d shardCount=%d: got status=%+v after %s", siteIndex, shardCount, status, time.Since(calledAt))
 			}
 		})
 	}

@@ -39,26 +39,23 @@ type View struct {
 	selectors  atomic.Pointer[[]*aggregatorSelector]
 	auditLimit readLimit
 
-	table *Table
-	// Only fetchChanges uses these. It has its own selectors, by site, so that a slow audit causes no snapshot.
-	tableSelectors                                               []*aggregatorSelector
-	ownSiteIndex, followedSiteIndex, failureCount, fallbackCount int
-	originLookups                                                *rate.Limiter
+	table         *Table
+	originLookups *rate.Limiter
 	// createdPools is the set of the pools that this node has created within maxStaleness.
 	createdPools sync.Map
 	// These are the times of this node's last creation and deletion.
 	createdAt, deletedAt LatestTime
 }
 
-// New returns the view of a node in the site at siteIndex. It sends nothing until it is read.
-func New(backend Backend, siteIndex int) *View {
-	view := &View{
-		backend: NewMapTracker(backend, 0), auditLimit: newReadLimit(viewPageCount, viewQueueTimeout), ownSiteIndex: siteIndex, followedSiteIndex: siteIndex,
-		originLookups: rate.NewLimiter(originLookupRate, originLookupRate),
-	}
+// New returns the view of node. It sends nothing until it is read.
+func New(backend Backend, node topology.NodeID) *View {
+	view := &View{backend: NewMapTracker(backend, 0), auditLimit: newReadLimit(viewPageCount, viewQueueTimeout), originLookups: rate.NewLimiter(originLookupRate, originLookupRate)}
 	view.selectors.Store(new([]*aggregatorSelector))
-	view.table = NewFollower(view.fetchChanges)
-	view.table.policy.interval = nodePollInterval
+	view.table = newClusterCopy(view.backend, node.GetSiteIndex(), func(cluster *topology.Cluster, siteIndex int) *aggregatorSelector {
+		selector := newAggregatorSelector(cluster, siteIndex)
+		selector.follower = &node
+		return selector
+	})
 	return view
 }
 
@@ -74,35 +71,6 @@ func (view *View) getSelectors(cluster *topology.Cluster) []*aggregatorSelector 
 		}
 		view.selectors.CompareAndSwap(selectors, new(append(slices.Clip(*selectors), newAggregatorSelector(cluster, len(*selectors)))))
 	}
-}
-
-// fetchChanges reads an aggregator of this node's site. If all of those fail it follows another site, until that one
-// has a current reading of this site.
-func (view *View) fetchChanges(since protocol.ChangePosition) *protocol.ChangePage {
-	cluster := view.backend.Backend.GetCluster()
-	for len(view.tableSelectors) < len(cluster.Sites) {
-		view.tableSelectors = append(view.tableSelectors, newAggregatorSelector(cluster, len(view.tableSelectors)))
-	}
-	selectors := view.tableSelectors[:len(cluster.Sites)]
-	selector, sentAt := selectors[view.followedSiteIndex%len(selectors)], time.Now()
-	page, hasFailed := selector.fetchChanges(view.backend, siteTimeout, protocol.Query{Since: &since, SumsAllSites: true})
-	if hasFailed {
-		view.failureCount += max(int(time.Since(sentAt)/siteTimeout), 1) // A late failure has used the time of other candidates.
-		if view.followedSiteIndex != view.ownSiteIndex {
-			view.followedSiteIndex, view.failureCount = view.ownSiteIndex, 0
-		} else if since.Epoch == 0 || view.failureCount >= min(aggregatorCandidateCount, selector.shardCount) { // An empty table has waiting readers.
-			view.followedSiteIndex = (selector.siteIndex + 1 + view.fallbackCount%max(len(selectors)-1, 1)) % len(selectors)
-			view.fallbackCount++
-		}
-	}
-	if page == nil {
-		return nil
-	}
-	view.failureCount = 0
-	if own := decodeCoverage(page, time.Now()).getSite(view.ownSiteIndex); time.Since(own.readAt) < maxStaleness {
-		view.followedSiteIndex = view.ownSiteIndex
-	}
-	return page
 }
 
 // RecordCreation makes later reads of this view show a pool that was just created.

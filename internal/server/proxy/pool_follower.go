@@ -51,7 +51,7 @@ func (follower *poolFollower) fetchChanges(since protocol.ChangePosition) *proto
 func (upstream *upstream) requestChanges(since protocol.ChangePosition) *protocol.ChangePage {
 	ctx, cancel := context.WithTimeout(upstream.lifetime, changesTimeout)
 	defer cancel()
-	target := fmt.Sprintf("%s?epoch=%d&version=%d", httpapi.PoolChangesPath, since.Epoch, since.Version)
+	target := fmt.Sprintf("%s?epoch=%d&version=%d&index=%d&base_version=%d", httpapi.PoolChangesPath, since.Epoch, since.Version, since.NextIndex, since.BaseVersion)
 	response, err := upstream.client.Load().SendRequest(ctx, http.MethodGet, target, nil, nil)
 	if err != nil {
 		return nil

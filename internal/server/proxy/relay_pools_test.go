@@ -96,10 +96,9 @@ func TestReadPermitNeedsARecentAcceptance(t *testing.T) {
 func TestRevokedTokenLosesItsLocalReads(t *testing.T) {
 	fixture := startFixture(t, apitest.RespondWithSuccess)
 	fixture.proxy.relay.pools.table = poolview.NewFollower(func(protocol.ChangePosition) *protocol.ChangePage {
-		return &protocol.ChangePage{
-			Pools: []protocol.PoolFigures{protocol.MakePoolFigures(&protocol.PoolCounters{Pool: "show", Limit: 77}, true)},
-			Next:  protocol.ChangePosition{Epoch: 1}, Sites: []protocol.SiteCoverage{{IsComplete: true}},
-		}
+		page := &protocol.ChangePage{Next: protocol.ChangePosition{Epoch: 1}, Sites: []protocol.SiteCoverage{{IsComplete: true}}}
+		page.AddPool(protocol.MakePoolFigures(&protocol.PoolCounters{Pool: "show", Limit: 77}, true))
+		return page
 	})
 	authorization := fixture.formatAuthorization(credentials.RoleRead)
 	fixture.readLocally("GET /v1/pools/show", authorization).AssertContains(t, http.StatusOK, `"limit":77`)

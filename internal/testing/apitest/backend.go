@@ -150,7 +150,7 @@ func (backend *Backend) convertToSnapshot(report *protocol.Report, since protoco
 	for index := range report.Pools {
 		figures := protocol.MakePoolFigures(&report.Pools[index], true)
 		figures.FreeBySite = []int64{figures.Free}
-		page.Pools = append(page.Pools, figures)
+		page.AddPool(figures)
 	}
 	return &protocol.Report{Changes: page, MapVersion: report.MapVersion}
 }

@@ -25,11 +25,13 @@ func (scenario *scenario) readChanges(follower *changeFollower) (rowCount int) {
 		if page.Next.Epoch != follower.position.Epoch {
 			follower.pools = map[string]protocol.PoolFigures{}
 		}
-		for _, figures := range page.Pools {
+		pools, err := page.ListPools()
+		scenario.require(err == nil, "got err=%v", err)
+		for _, figures := range pools {
 			follower.pools[figures.Pool] = figures
 		}
-		scenario.require(len(page.Pools) <= 1000, "a page has rowCount=%d", len(page.Pools))
-		follower.position, follower.hasRecentTerm, hasMore, rowCount = page.Next, page.HasRecentTerm, page.HasMore, rowCount+len(page.Pools)
+		scenario.require(len(pools) <= 1000, "a page has rowCount=%d", len(pools))
+		follower.position, follower.hasRecentTerm, hasMore, rowCount = page.Next, page.HasRecentTerm, page.HasMore, rowCount+len(pools)
 	}
 	return rowCount
 }
