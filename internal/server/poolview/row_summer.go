@@ -1,8 +1,6 @@
 package poolview
 
 import (
-	"math/bits"
-
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
@@ -26,17 +24,17 @@ type rowSummer struct {
 	table     *Table
 	sumsSites bool
 	indexes   map[string]int32
-	// parts is indexed by row, and with sumsSites then by site.
+	// parts is indexed by row.
 	parts   [][]rowPart
 	details map[partKey]*protocol.PoolDetails
-	// staleSums is the bit set of the rows whose parts have changed since finishChanges.
-	staleSums []uint64
+	// sourceRows has the rows in which a source has a part, by its index. A shard's failure thus costs no scan of all rows.
+	sourceRows map[int][]int32
 	// sum is a buffer.
 	sum protocol.PoolFigures
 }
 
 func newRowSummer(table *Table, sumsSites bool) *rowSummer {
-	return &rowSummer{table: table, sumsSites: sumsSites, indexes: map[string]int32{}, details: map[partKey]*protocol.PoolDetails{}}
+	return &rowSummer{table: table, sumsSites: sumsSites, indexes: map[string]int32{}, sourceRows: map[int][]int32{}, details: map[partKey]*protocol.PoolDetails{}}
 }
 
 func (summer *rowSummer) findOrAddRow(name []byte) int32 {
@@ -44,9 +42,6 @@ func (summer *rowSummer) findOrAddRow(name []byte) int32 {
 	if !isFound {
 		pool := string(name)
 		index, summer.parts = summer.table.rows.addRow(pool), append(summer.parts, nil)
-		if index%64 == 0 {
-			summer.staleSums = append(summer.staleSums, 0)
-		}
 		if summer.indexes[pool] = index; summer.sumsSites {
 			summer.parts[index] = make([]rowPart, 0, len(summer.table.sources))
 		}
@@ -54,50 +49,22 @@ func (summer *rowSummer) findOrAddRow(name []byte) int32 {
 	return index
 }
 
-// findPart returns nil if the source has never sent the pool.
-func (summer *rowSummer) findPart(index int32, from *source) *rowPart {
+func (summer *rowSummer) findOrAddPart(index int32, from *source) *rowPart {
 	parts := summer.parts[index]
 	for partIndex := range parts {
 		if int(parts[partIndex].sourceIndex) == from.index {
 			return &parts[partIndex]
 		}
 	}
-	return nil
-}
-
-func (summer *rowSummer) findOrAddPart(index int32, from *source) *rowPart {
-	parts := &summer.parts[index]
-	if summer.sumsSites {
-		for len(*parts) <= from.index {
-			*parts = append(*parts, rowPart{sourceIndex: uint16(len(*parts))})
-		}
-		return &(*parts)[from.index]
-	}
-	if part := summer.findPart(index, from); part != nil {
-		return part
-	}
-	*parts = append(*parts, rowPart{sourceIndex: uint16(from.index)})
-	return &(*parts)[len(*parts)-1]
+	summer.parts[index], summer.sourceRows[from.index] = append(parts, rowPart{sourceIndex: uint16(from.index)}), append(summer.sourceRows[from.index], index)
+	return &summer.parts[index][len(parts)]
 }
 
 func (summer *rowSummer) putFigures(from *source, index int32, figures *protocol.PoolFigures, hasSettings bool) {
 	part := summer.findOrAddPart(index, from)
 	part.allocated, part.held, part.free, part.attemptRate, part.flags = figures.Allocated, figures.Held, figures.Free, figures.AttemptRate, figures.Flags
-	if part.snapshotCount = from.snapshotCount; hasSettings && summer.setSettings(index, part, figures) {
-		summer.updateSum(index, true)
-	} else {
-		summer.staleSums[index/64] |= 1 << (index % 64)
-	}
-}
-
-// finishChanges sums in the order of the rows, because that of a source costs several cache misses for each.
-func (summer *rowSummer) finishChanges() {
-	for wordIndex, word := range summer.staleSums {
-		for ; word != 0; word &= word - 1 {
-			summer.updateSum(int32(wordIndex*64+bits.TrailingZeros64(word)), false)
-		}
-	}
-	clear(summer.staleSums)
+	part.snapshotCount = from.snapshotCount
+	summer.updateSum(index, hasSettings && summer.setSettings(index, part, figures))
 }
 
 func (summer *rowSummer) setSettings(index int32, part *rowPart, figures *protocol.PoolFigures) (hasChanged bool) {
@@ -122,8 +89,8 @@ func (summer *rowSummer) getSettings(index int32, part *rowPart) protocol.PoolFi
 }
 
 func (summer *rowSummer) finishSnapshot(from *source) {
-	for index := range int32(len(summer.parts)) {
-		if part := summer.findPart(index, from); part != nil && part.snapshotCount != from.snapshotCount {
+	for _, index := range summer.sourceRows[from.index] {
+		if summer.findOrAddPart(index, from).snapshotCount != from.snapshotCount {
 			summer.putFigures(from, index, &protocol.PoolFigures{}, true)
 		}
 	}
@@ -133,10 +100,8 @@ func (summer *rowSummer) handleFailureChange(from *source) {
 	if summer.sumsSites { // Readers omit the free units of a stale site.
 		return
 	}
-	for index := range int32(len(summer.parts)) {
-		if summer.findPart(index, from) != nil {
-			summer.updateSum(index, false)
-		}
+	for _, index := range summer.sourceRows[from.index] {
+		summer.updateSum(index, false)
 	}
 }
 

@@ -46,7 +46,6 @@ func TestSumsMatchAddCountersAndChangeOnlyWithTheirFigures(t *testing.T) {
 			parts[pool] = figures
 			rowIndex := summer.findOrAddRow([]byte(pool))
 			summer.putFigures(table.sources[sourceIndex], rowIndex, &figures[sourceIndex], true)
-			summer.finishChanges()
 			var counters protocol.PoolCounters
 			var flags protocol.PoolFlags
 			var freeBySite []int64

@@ -100,8 +100,6 @@ func (rows *rowSet) addChanges(page *protocol.ChangePage) {
 type rowWriter interface {
 	findOrAddRow(name []byte) (index int32)
 	putFigures(from *source, index int32, figures *protocol.PoolFigures, hasSettings bool)
-	// finishChanges must follow putFigures and finishSnapshot before the table is read.
-	finishChanges()
 	// finishSnapshot drops the figures that the source's last snapshot did not have.
 	finishSnapshot(from *source)
 	// handleFailureChange follows each change of from.isFailing.
@@ -137,7 +135,5 @@ func (copier *rowCopier) finishSnapshot(from *source) {
 		}
 	}
 }
-
-func (*rowCopier) finishChanges() {}
 
 func (*rowCopier) handleFailureChange(*source) {}

@@ -16,6 +16,9 @@ const (
 	aggregatorCandidateCount = 3
 	// maxDirectFollowerCount is the size of the largest site whose nodes follow its aggregator without relays.
 	maxDirectFollowerCount = 10
+	// minCandidateOutage outlasts an election, and a stall of a busy node. No figures are complete while a candidate is
+	// unreachable, so an earlier move would gain little.
+	minCandidateOutage = 3 * time.Second
 	// followedAggregatorTimeout lets the router end the request, and thus tell a slow shard from an unreachable one.
 	followedAggregatorTimeout = 2 * timing.NodeCallTimeout
 )
@@ -26,8 +29,8 @@ const (
 type aggregatorSelector struct {
 	siteIndex, shardCount int
 	failureCount          atomic.Int64
-	// hasResponded is set once the current candidate has responded to fetchChanges.
-	hasResponded atomic.Bool
+	// respondedAt is nil until the current candidate has responded to fetchChanges.
+	respondedAt atomic.Pointer[time.Time]
 	// Unless follower is nil, the candidates of fetchChanges in a large site are the relays of that node.
 	follower *topology.NodeID
 }
@@ -42,7 +45,7 @@ func (selector *aggregatorSelector) selectShard() (shard topology.ShardID, recor
 	offset := int(failureCount%aggregatorCandidateCount) * selector.shardCount / aggregatorCandidateCount
 	recordFailure = func() {
 		if selector.failureCount.CompareAndSwap(failureCount, failureCount+1) {
-			selector.hasResponded.Store(false)
+			selector.respondedAt.Store(nil)
 		}
 	}
 	return topology.MakeShardID(selector.siteIndex, selector.shardCount-1-offset), recordFailure
@@ -57,22 +60,23 @@ func (selector *aggregatorSelector) selectRelay(shardCount int) topology.ShardID
 }
 
 // fetchChanges reads a table of the current candidate. A move costs a snapshot and starts another aggregator, so it leaves
-// a candidate that has responded only if that is unreachable, and never after a timeout or a refusal.
+// a candidate that has responded only if that is unreachable after minCandidateOutage, and never after a timeout or a refusal.
 func (selector *aggregatorSelector) fetchChanges(backend *MapTracker, firstResponseTimeout time.Duration, query protocol.Query) (page *protocol.ChangePage, hasFailed bool) {
 	shard, recordFailure := selector.selectShard()
 	query.Shard = shard
 	if sites := backend.GetCluster().Sites; selector.follower != nil && selector.siteIndex < len(sites) && sites[selector.siteIndex].ShardCount > maxDirectFollowerCount {
 		query.Shard, query.ReadsRelay = selector.selectRelay(sites[selector.siteIndex].ShardCount), true
 	}
-	timeout, isFollowed := firstResponseTimeout, selector.hasResponded.Load()
-	if isFollowed {
+	timeout, respondedAt := firstResponseTimeout, selector.respondedAt.Load()
+	if respondedAt != nil {
 		timeout = followedAggregatorTimeout
 	}
 	response := executeWithin(backend, timeout, protocol.Request{Operation: protocol.OperationReadSite, Query: &query})[0]
 	switch {
 	case response.Code == protocol.CodeOK:
-		selector.hasResponded.Store(true)
-	case response.Code == protocol.CodeOverloaded, response.Code == protocol.CodeTimeout && isFollowed:
+		selector.respondedAt.Store(new(time.Now()))
+	case response.Code == protocol.CodeOverloaded:
+	case respondedAt != nil && (response.Code == protocol.CodeTimeout || time.Since(*respondedAt) < minCandidateOutage):
 	default:
 		recordFailure()
 		return nil, true

@@ -13,8 +13,8 @@ import (
 
 // siteReadFault delays or refuses each OperationReadSite, and counts the snapshots that those start.
 type siteReadFault struct {
-	delay, snapshotCount atomic.Int64
-	isOverloaded         atomic.Bool
+	delay, snapshotCount        atomic.Int64
+	isOverloaded, isUnreachable atomic.Bool
 }
 
 func (fault *siteReadFault) wrapBackend(backend Backend) Backend {
@@ -25,6 +25,8 @@ func (fault *siteReadFault) wrapBackend(backend Backend) Backend {
 			return respond(request)
 		} else if fault.isOverloaded.Load() {
 			return protocol.Response{Code: protocol.CodeOverloaded}
+		} else if fault.isUnreachable.Load() {
+			return protocol.Response{Code: protocol.CodeHomeUnreachable}
 		}
 		response := respond(request)
 		if page := getChanges(response); page != nil && !page.IsLoading && page.Next.Epoch != request.Query.Since.Epoch {
@@ -75,6 +77,10 @@ func TestSlownessStartsNoAggregatorAndNoSnapshot(t *testing.T) {
 		"slow":       func(fault *siteReadFault, _ *View) { fault.delay.Store(int64(2500 * time.Millisecond)) },
 		"timed out":  func(fault *siteReadFault, _ *View) { fault.delay.Store(int64(time.Minute)) },
 		"overloaded": func(fault *siteReadFault, _ *View) { fault.isOverloaded.Store(true) },
+		"stalled": func(fault *siteReadFault, _ *View) {
+			fault.isUnreachable.Store(true)
+			time.AfterFunc(2*time.Second, func() { fault.isUnreachable.Store(false) })
+		},
 		"slow audit": func(fault *siteReadFault, view *View) {
 			fault.delay.Store(int64(2 * siteAuditTimeout))
 			view.AuditPool("show")

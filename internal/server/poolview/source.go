@@ -121,7 +121,6 @@ func (table *Table) setLoaded(loaded *source, isFailing bool) {
 }
 
 func (table *Table) applyPage(from *source, page *protocol.ChangePage, sentAt time.Time) error {
-	defer table.writer.finishChanges()
 	if page.Next.Epoch != from.position.Epoch {
 		from.isInSnapshot = from.snapshotCount > 0 // The first one replaces nothing.
 		from.position, from.rowIndexes = protocol.ChangePosition{}, from.rowIndexes[:0]
