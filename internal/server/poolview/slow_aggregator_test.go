@@ -21,11 +21,12 @@ func (fault *siteReadFault) wrapBackend(backend Backend) Backend {
 	wrapped := backend.(*apitest.Backend)
 	respond := wrapped.Respond
 	wrapped.Respond = func(request protocol.Request) protocol.Response {
-		if request.Operation != protocol.OperationReadSite {
+		switch {
+		case request.Operation != protocol.OperationReadSite:
 			return respond(request)
-		} else if fault.isOverloaded.Load() {
+		case fault.isOverloaded.Load():
 			return protocol.Response{Code: protocol.CodeOverloaded}
-		} else if fault.isUnreachable.Load() {
+		case fault.isUnreachable.Load():
 			return protocol.Response{Code: protocol.CodeHomeUnreachable}
 		}
 		response := respond(request)
