@@ -100,8 +100,8 @@ func (link *Link) reset() {
 	pool, row := link.pool, link.editRow()
 	if units := int64(row.DecreasesReceived); units != 0 {
 		// This lowers the count, but returns no unit, so every floor stays true. It must not include them twice.
-		if pool.row.Limit -= row.getDecreased(); failpoint.IsEnabled("fence_keeps_counted_decreases") {
-			pool.row.RetiredCount -= row.getDecreased()
+		if pool.editRow().Limit -= row.getDecreased(); failpoint.IsEnabled("fence_keeps_counted_decreases") {
+			pool.editRow().RetiredCount -= row.getDecreased()
 		}
 		row.DecreasesReceived, row.CountedDecreases = 0, 0
 		pool.addLimitVersion(units)
@@ -111,7 +111,8 @@ func (link *Link) reset() {
 
 func (pool *Pool) fenceHandoffTotals(isRetired func(topology.ShardID) bool) {
 	if totals := pool.takeHandoffTotals(isRetired); !failpoint.IsEnabled("fence_ignores_handoffs") {
-		pool.row.Allocated, pool.row.CountOffset = pool.row.Allocated-totals.Units, pool.row.CountOffset-totals.Count
+		row := pool.editRow()
+		row.Allocated, row.CountOffset = row.Allocated-totals.Units, row.CountOffset-totals.Count
 	}
 }
 

@@ -133,7 +133,7 @@ func (ledger *Ledger) FenceUncountedHandoffs(grants UncountedGrants) {
 		if pool := ledger.GetPool(name); !pool.row.IsDeleted {
 			pool.changeQuarantine(func() {
 				pool.fenceHandoffTotals(func(peer topology.ShardID) bool { return peer == UnknownPeer })
-				pool.row.Allocated += unitsByPool[name]
+				pool.editRow().Allocated += unitsByPool[name]
 			})
 		}
 	}

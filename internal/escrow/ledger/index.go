@@ -23,55 +23,49 @@ const (
 )
 
 // RankRow is the rowtable.RankFunc of a Store's rows.
-func RankRow(key, value string) (ranks rowtable.Ranks) {
+func RankRow(key, value string) rowtable.Rank {
 	switch {
 	case strings.HasPrefix(key, holdRowPrefix):
 		if expiresAtMillis, _, err := msgp.ReadInt64Bytes([]byte(value)); err == nil {
-			ranks[expiryIndex] = rowtable.Rank{Value: expiresAtMillis, IsIndexed: true}
-			return ranks
+			return rowtable.Rank{Value: expiresAtMillis, Indexes: 1 << expiryIndex}
 		}
 	case strings.HasPrefix(key, retentionRowPrefix):
 		if _, _, err := msgp.ReadInt64Bytes([]byte(value)); err == nil {
-			return ranks
+			return rowtable.Rank{}
 		}
 	case strings.HasPrefix(key, childRowPrefix):
 		if _, _, err := msgp.ReadBoolBytes([]byte(value)); err == nil {
-			return ranks
+			return rowtable.Rank{}
 		}
 	case strings.HasPrefix(key, handoffTotalsRowPrefix):
 		if _, err := new(HandoffTotals).UnmarshalMsg([]byte(value)); err == nil {
-			return ranks
+			return rowtable.Rank{}
 		}
 	case strings.HasPrefix(key, poolRowPrefix):
 		if row, err := decodePoolRow(value); err == nil {
-			if row.IsLeased || row.IsDeleted && !row.isFinal() || row.NeedsOverdraft || row.needsUpgrade() {
-				ranks[unfinishedIndex] = rankPool(getPoolName(key))
-			}
-			return ranks
+			return rankPoolRow(key, 0, row.IsLeased || row.IsDeleted && !row.isFinal() || row.NeedsOverdraft || row.needsUpgrade())
 		}
 	case strings.HasPrefix(key, saleRowPrefix):
 		if row, err := decodeSaleRow(value); err == nil {
-			if row.isAnnouncing {
-				ranks[unfinishedIndex] = rankPool(getPoolName(key))
-			}
-			return ranks
+			return rankPoolRow(key, 0, row.isAnnouncing)
 		}
 	case strings.HasPrefix(key, linkRowPrefix) && len(key) >= len(linkRowPrefix)+peerKeySize:
 		if row, err := decodeLinkRow(value); err == nil {
-			if ranks[linkIndex] = rankPool(getPoolName(key)); !(&Link{row: row}).IsSettled() {
-				ranks[unfinishedIndex] = ranks[linkIndex]
-			}
-			return ranks
+			return rankPoolRow(key, 1<<linkIndex, !(&Link{row: row}).IsSettled())
 		}
 	}
-	ranks[preloadIndex].IsIndexed = true
-	return ranks
+	return rowtable.Rank{Indexes: 1 << preloadIndex}
 }
 
-// rankPool groups the rows of a pool. Two pools can have the same rank.
-func rankPool(name string) rowtable.Rank {
-	return rowtable.Rank{Value: int64(xxhash.Sum64String(name)), IsIndexed: true}
+func rankPoolRow(key string, indexes rowtable.IndexSet, isUnfinished bool) rowtable.Rank {
+	if isUnfinished {
+		indexes |= 1 << unfinishedIndex
+	}
+	return rowtable.Rank{Value: hashPoolName(getPoolName(key)), Indexes: indexes}
 }
+
+// hashPoolName groups the rows of a pool in an index. Two pools can have the same rank.
+func hashPoolName(name string) int64 { return int64(xxhash.Sum64String(name)) }
 
 // getPoolName takes the key of a pool row, a sale row or a link.
 func getPoolName(key string) string {
@@ -82,11 +76,11 @@ func getPoolName(key string) string {
 }
 
 func decodePoolRow(value string) (row PoolRow, err error) {
-	_, err = row.UnmarshalMsg([]byte(value))
+	_, err = row.UnmarshalMsg(msgp.UnsafeBytes(value))
 	return row, err
 }
 
 func decodeLinkRow(value string) (row LinkRow, err error) {
-	_, err = row.UnmarshalMsg([]byte(value))
+	_, err = row.UnmarshalMsg(msgp.UnsafeBytes(value))
 	return row, err
 }

@@ -127,7 +127,7 @@ func (ledger *Ledger) InheritPage(placement Placement, page *InheritedPage, endO
 			err = cmp.Or(err, ledger.inheritReturnedItem(entry.returnedItem, entry.isPartial))
 		case entry.limit != nil:
 			pool := ledger.AddPool(entry.key[len(limitRecordPrefix):], entry.limit.CreatedLimit)
-			pool.changeQuarantine(func() { pool.row.Limit = entry.limit.NetUnits })
+			pool.changeQuarantine(func() { pool.editRow().Limit = entry.limit.NetUnits })
 		case entry.sale != nil:
 			ledger.openPool(entry.key[len(saleRecordPrefix):]).MergeSale(entry.sale)
 		case entry.purged != nil:

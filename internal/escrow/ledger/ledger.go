@@ -122,12 +122,14 @@ func (ledger *Ledger) Flush() {
 		ledger.SetIdentity(ledger.identity) // An earlier build would drop the fields that it does not know.
 	}
 	for _, pool := range ledger.dirtyPools {
-		ledger.store.PutRow(pool.rowKey, ledger.encode(&pool.row))
+		if pool.isRowDirty {
+			ledger.store.PutRow(pool.rowKey, ledger.encode(&pool.row))
+		}
 		for _, link := range pool.dirtyLinks {
 			ledger.store.PutRow(link.getRowKey(), ledger.encode(&link.row))
 			link.isDirty = false
 		}
-		pool.dirtyLinks, pool.isDirty = pool.dirtyLinks[:0], false
+		pool.dirtyLinks, pool.isDirty, pool.isRowDirty = pool.dirtyLinks[:0], false, false
 		ledger.RecordChange(pool.Name)
 	}
 	ledger.dirtyPools = ledger.dirtyPools[:0]

@@ -194,3 +194,30 @@ func TestLoadRejectsMalformedRows(t *testing.T) {
 		}
 	}
 }
+
+type keyRecordingStore struct {
+	*memoryStore
+	putKeys []string
+}
+
+func (store *keyRecordingStore) PutRow(key string, value []byte) {
+	store.putKeys = append(store.putKeys, key)
+	store.memoryStore.PutRow(key, value)
+}
+
+func TestTransferWritesOnlyItsLink(t *testing.T) {
+	store := &keyRecordingStore{memoryStore: newMemoryStore()}
+	ledger := loadLedger(t, store)
+	pool := ledger.AddPool(poolName, 10)
+	pool.AdjustLimit(10)
+	ledger.Flush()
+	store.putKeys = nil
+	link := pool.OpenLink(1)
+	link.Debit(3)
+	if ledger.Flush(); len(store.putKeys) != 1 || store.putKeys[0] != link.getRowKey() {
+		t.Fatalf("putKeys=%q, expected only %q", store.putKeys, link.getRowKey())
+	}
+	if free := loadLedger(t, store).GetPool(poolName).GetFree(); free != 7 {
+		t.Fatalf("the reloaded pool has free=%d, expected 7", free)
+	}
+}

@@ -103,7 +103,7 @@ func (link *Link) editRow() *LinkRow {
 	if !link.isDirty {
 		link.isDirty = true
 		link.pool.dirtyLinks = append(link.pool.dirtyLinks, link)
-		link.pool.editRow()
+		link.pool.markDirty()
 	}
 	return &link.row
 }

@@ -25,9 +25,10 @@ type Pool struct {
 	reportedCount int64
 	saleRow       saleRow
 
-	rowKey     string
-	isDirty    bool
-	dirtyLinks []*Link
+	rowKey string
+	// isDirty is set while Ledger.dirtyPools has the pool, for its row or for its links.
+	isDirty, isRowDirty bool
+	dirtyLinks          []*Link
 	// hasOnlyTombstone is set by MarkAsUnused.
 	hasOnlyTombstone bool
 	// handoffTotals is nil until it has been loaded.
@@ -127,9 +128,14 @@ func (pool *Pool) addFree(units int64) {
 func (ledger *Ledger) CountUnflushedPools() int { return len(ledger.dirtyPools) }
 
 func (pool *Pool) editRow() *PoolRow {
+	pool.markDirty()
+	pool.isRowDirty = true
+	return &pool.row
+}
+
+func (pool *Pool) markDirty() {
 	if !pool.isDirty {
 		pool.isDirty = true
 		pool.ledger.dirtyPools = append(pool.ledger.dirtyPools, pool)
 	}
-	return &pool.row
 }

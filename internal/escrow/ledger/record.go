@@ -18,7 +18,7 @@ func (pool *Pool) Grant(id string, record *Record) {
 // allocateUnits is addAllocated for an id that is not yet in the pool's list of grants.
 func (pool *Pool) allocateUnits(id string, units int64, isHold bool) (previousGrantID string) {
 	pool.addAllocated(units, isHold)
-	previousGrantID, pool.row.LastGrantID = pool.row.LastGrantID, id
+	previousGrantID, pool.editRow().LastGrantID = pool.row.LastGrantID, id
 	return previousGrantID
 }
 

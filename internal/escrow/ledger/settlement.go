@@ -19,7 +19,7 @@ func (pool *Pool) Settle(settlement *protocol.Settlement) {
 		return
 	}
 	if failpoint.IsEnabled("settlement_keeps_count") {
-		pool.row.CountOffset += pool.row.RetiredCount - settlement.RetiredCount
+		pool.editRow().CountOffset += pool.row.RetiredCount - settlement.RetiredCount
 	}
 	pool.addFree(surplus)
 	row := pool.editRow()

@@ -11,7 +11,7 @@ import (
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
-func rankTestRow(_, _ string) rowtable.Ranks { return rowtable.Ranks{} }
+func rankTestRow(_, _ string) rowtable.Rank { return rowtable.Rank{} }
 
 func (t rowTable) encode() []byte {
 	data, _ := t.encodePart(nil, 0, math.MaxInt)

@@ -3,37 +3,44 @@
 package rowtable
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 )
 
 // MaxIndexCount is the number of secondary indexes of a Table.
 const MaxIndexCount = 4
 
-// Rank is a row's sort key in one index. The zero Rank leaves the row out of that index.
+// IndexSet has the bit 1<<id for each of its indexes.
+type IndexSet uint8
+
+// Rank is a row's sort key in each of Indexes. The zero Rank leaves the row out of all.
 type Rank struct {
-	Value     int64
-	IsIndexed bool
+	Value   int64
+	Indexes IndexSet
 }
 
-// Ranks has one Rank for each index.
-type Ranks [MaxIndexCount]Rank
+func (rank Rank) isInIndex(id int) bool { return rank.Indexes&(1<<id) != 0 }
 
-// RankFunc defines the indexes of a Table. It must be a pure function, and accept any key and value.
-type RankFunc func(key, value string) Ranks
+// RankFunc defines the indexes of a Table. It must be a pure function, accept any key and value, and keep neither.
+type RankFunc func(key, value string) Rank
 
 // Table maps keys to values. It is not safe for concurrent use, but its clones are independent of it.
 type Table struct {
 	rows    *btree.BTreeG[storedRow]
 	rankRow RankFunc
 	indexes [MaxIndexCount]Index
+	// mutableRows has, by the hash of their keys, rows that were replaced since the last Clone. Their next Put needs neither
+	// a search of the tree nor an allocation: see journal/escrow-cpu.md.
+	mutableRows map[uint64]*mutableRow
 }
 
 // New returns an empty table.
 func New(rankRow RankFunc) *Table {
-	table := &Table{rows: btree.NewBTreeGOptions(isRowBefore, btree.Options{NoLocks: true}), rankRow: rankRow}
+	table := &Table{rows: btree.NewBTreeGOptions(isRowBefore, btree.Options{NoLocks: true}), rankRow: rankRow, mutableRows: map[uint64]*mutableRow{}}
 	for id := range table.indexes {
 		table.indexes[id] = newIndex()
 	}
@@ -44,14 +51,13 @@ func New(rankRow RankFunc) *Table {
 func Load(rankRow RankFunc, putRows func(put func(key, value []byte))) *Table {
 	table := New(rankRow)
 	putRows(func(key, value []byte) {
-		row := makeRow(string(key)+string(value), len(key))
-		row.isIndexed = true
-		table.rows.Load(row)
+		table.rows.Load(makeRow(string(key)+string(value), len(key)))
 	})
 	var entries [MaxIndexCount][]storedEntry
 	table.rows.Scan(func(row storedRow) bool {
-		for id, rank := range table.getRanks(row) {
-			if rank.IsIndexed {
+		rank := table.getRank(row)
+		for id := range entries {
+			if rank.isInIndex(id) {
 				entries[id] = append(entries[id], storedEntry{Entry{rank.Value, row.getKey()}, row.sortKey})
 			}
 		}
@@ -68,7 +74,8 @@ func Load(rankRow RankFunc, putRows func(put func(key, value []byte))) *Table {
 
 // Clone returns a copy-on-write copy, which another goroutine may use.
 func (table *Table) Clone() *Table {
-	clone := &Table{rows: table.rows.Copy(), rankRow: table.rankRow}
+	table.mutableRows = map[uint64]*mutableRow{}
+	clone := &Table{rows: table.rows.Copy(), rankRow: table.rankRow, mutableRows: map[uint64]*mutableRow{}}
 	for id, index := range table.indexes {
 		clone.indexes[id] = index.Clone()
 	}
@@ -92,37 +99,57 @@ func (table *Table) GetKeyAt(rowOffset int) (key string, found bool) {
 
 // Put copies a row into the table.
 func (table *Table) Put(key, value []byte) {
+	hash, rank := xxhash.Sum64(key), table.rankRow(viewAsString(key), viewAsString(value))
+	if mutable := table.mutableRows[hash]; mutable != nil && bytes.Equal(mutable.content[:len(mutable.key)], key) {
+		table.updateIndexes(mutable.key, mutable.rank, rank)
+		mutable.content, mutable.rank = append(mutable.content[:len(key)], value...), rank
+		return
+	}
 	row := makeRow(string(key)+string(value), len(key))
-	ranks := table.rankRow(row.getKey(), row.getValue())
-	row.isIndexed = ranks != Ranks{}
-	previous, _ := table.rows.Set(row)
-	table.updateIndexes(row.getKey(), table.getRanks(previous), ranks)
+	previous, isReplaced := table.rows.Set(row)
+	if !isReplaced {
+		table.updateIndexes(row.getKey(), Rank{}, rank)
+		return
+	}
+	row.content = string(key)
+	row.mutable = &mutableRow{key: row.content, content: slices.Concat(key, value), rank: rank}
+	table.rows.Set(row)
+	table.mutableRows[hash] = row.mutable
+	table.updateIndexes(row.getKey(), table.getRank(previous), rank)
 }
 
 // Delete removes the row of key, if there is one.
 func (table *Table) Delete(key string) {
-	if previous, found := table.rows.Delete(makeRow(key, len(key))); found {
-		table.updateIndexes(key, table.getRanks(previous), Ranks{})
+	previous, found := table.rows.Delete(makeRow(key, len(key)))
+	if !found {
+		return
 	}
+	if previous.mutable != nil {
+		delete(table.mutableRows, xxhash.Sum64String(key))
+	}
+	table.updateIndexes(previous.getKey(), table.getRank(previous), Rank{})
 }
 
-func (table *Table) getRanks(row storedRow) Ranks {
-	if !row.isIndexed {
-		return Ranks{}
+func (table *Table) getRank(row storedRow) Rank {
+	if row.mutable != nil {
+		return row.mutable.rank
 	}
 	return table.rankRow(row.getKey(), row.getValue())
 }
 
-func (table *Table) updateIndexes(key string, previous, current Ranks) {
+func (table *Table) updateIndexes(key string, previous, current Rank) {
+	if previous == current {
+		return
+	}
 	for id, index := range table.indexes {
-		if previous[id] == current[id] {
+		if previous.Value == current.Value && previous.isInIndex(id) == current.isInIndex(id) {
 			continue
 		}
-		if previous[id].IsIndexed {
-			index.Delete(Entry{previous[id].Value, key})
+		if previous.isInIndex(id) {
+			index.Delete(Entry{previous.Value, key})
 		}
-		if current[id].IsIndexed {
-			index.Insert(Entry{current[id].Value, key})
+		if current.isInIndex(id) {
+			index.Insert(Entry{current.Value, key})
 		}
 	}
 }
@@ -134,5 +161,5 @@ func (table *Table) RangeRows(start string) iter.Seq2[string, string] {
 	}
 }
 
-// GetIndex returns the index that element id of Ranks defines. The caller may modify only a clone of it.
+// GetIndex returns the index that bit id of Rank.Indexes defines. The caller may modify only a clone of it.
 func (table *Table) GetIndex(id int) Index { return table.indexes[id] }

@@ -14,8 +14,11 @@ import (
 const maxValueLength = 3
 
 // rankByLength puts the rows that have a value in index 1.
-func rankByLength(_, value string) Ranks {
-	return Ranks{1: {Value: int64(len(value)), IsIndexed: value != ""}}
+func rankByLength(_, value string) Rank {
+	if value == "" {
+		return Rank{}
+	}
+	return Rank{Value: int64(len(value)), Indexes: 1 << 1}
 }
 
 type modeledTable struct {
@@ -97,4 +100,50 @@ func TestTableAndItsClonesMatchMaps(t *testing.T) {
 			modeled.checkContents(t)
 		}
 	})
+}
+
+// With few keys, most writes replace a row that was replaced before, deleted or cloned.
+func TestReplacedRowsMatchMaps(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		tables := []modeledTable{{New(rankByLength), map[string]string{}}}
+		drawRow := func(t *rapid.T) (modeledTable, string) {
+			return rapid.SampledFrom(tables).Draw(t, "table"), rapid.SampledFrom([]string{"", "a", "ab"}).Draw(t, "key")
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"put": func(t *rapid.T) {
+				modeled, key := drawRow(t)
+				previous, _ := modeled.table.Get(key)
+				for _, value := range rapid.SliceOfN(rapid.StringN(0, -1, maxValueLength), 1, 3).Draw(t, "values") {
+					modeled.table.Put([]byte(key), []byte(value))
+					if previous != modeled.expected[key] {
+						t.Fatalf("a Put changed the result of an earlier Get to %q, expected %q", previous, modeled.expected[key])
+					}
+					previous, _ = modeled.table.Get(key)
+					modeled.expected[key] = value
+				}
+			},
+			"delete": func(t *rapid.T) {
+				modeled, key := drawRow(t)
+				modeled.table.Delete(key)
+				delete(modeled.expected, key)
+			},
+			"clone": func(t *rapid.T) {
+				modeled, _ := drawRow(t)
+				tables = append(tables, modeledTable{modeled.table.Clone(), maps.Clone(modeled.expected)})
+			},
+			"": func(t *rapid.T) {
+				for _, modeled := range tables {
+					modeled.checkContents(t)
+				}
+			},
+		})
+	})
+}
+
+func TestRepeatedReplacementAllocatesNothing(t *testing.T) {
+	table, key, value := New(rankByLength), []byte("key"), []byte("ab")
+	table.Put(key, value)
+	if count := testing.AllocsPerRun(10, func() { table.Put(key, value) }); count != 0 {
+		t.Fatalf("a Put has allocationCount=%v, expected 0", count)
+	}
 }

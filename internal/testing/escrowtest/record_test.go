@@ -28,16 +28,13 @@ import (
 )
 
 var (
-	showStride = flag.Uint("record-stride", 40, "BenchmarkRecordAllocators replays one show in this many")
-	firstShow  = flag.Uint("record-first", 19, "first show of BenchmarkRecordAllocators")
-	shardCount = flag.Int("record-shards", 3, "shards per site of BenchmarkRecordAllocators")
+	showStride   = flag.Uint("record-stride", 40, "BenchmarkRecordAllocators replays one show in this many")
+	firstShow    = flag.Uint("record-first", 19, "first show of BenchmarkRecordAllocators")
+	shardCount   = flag.Int("record-shards", 3, "shards per site of BenchmarkRecordAllocators")
+	stepInterval = flag.Duration("record-step", 2*time.Millisecond, "time of an iteration, and of a message within a site. A long one models overload.")
 )
 
-const (
-	// stepInterval is one iteration of every event loop, one commit and the delay of a message within a site.
-	stepInterval  = 2 * time.Millisecond
-	commitLatency = 2 * stepInterval
-)
+const stepsPerCommit = 2
 
 // BenchmarkRecordAllocators measures the CPU time of allocators and row tables alone: see journal/escrow-cpu.md. It replays a
 // sample of the record on-sale's shows without Raft, disks or sockets. A change that keeps every decision keeps the digest.
@@ -52,13 +49,13 @@ func BenchmarkRecordAllocators(b *testing.B) {
 	}
 	plan := loaded.MakeFilteredPlan(func(attempt workload.Attempt) bool { return isPoolIncluded(attempt.Pool) })
 	cluster := newModelCluster(b, loaded)
-	cluster.runUntil(time.Second)
+	cluster.runUntil(2 * time.Second)
 	for index, limit := range limits {
 		if name := getPoolName(uint32(index)); isPoolIncluded(uint32(index)) {
 			cluster.scheduleCall(cluster.now, cluster.GetOrigin(name), modelCall{request: protocol.Request{Operation: protocol.OperationCreatePool, Pool: name, Quantity: limit}})
 		}
 	}
-	cluster.runUntil(3 * time.Second)
+	cluster.runUntil(6 * time.Second)
 	for index := range plan.Attempts {
 		cluster.scheduleAttempt(plan, &plan.Attempts[index])
 	}
@@ -112,7 +109,7 @@ type proposedBatch struct {
 
 type rowWrite struct{ keyEnd, valueEnd int }
 
-// modelShard is an allocator's Log and Network. Every replica applies a batch commitLatency after its proposal.
+// modelShard is an allocator's Log and Network. Every replica applies a batch stepsPerCommit steps after its proposal.
 type modelShard struct {
 	*Shard
 	cluster   *modelCluster
@@ -148,7 +145,7 @@ func newModelCluster(tb testing.TB, loaded *workload.Workload) *modelCluster {
 }
 
 func (cluster *modelCluster) getInput(at time.Duration, id topology.ShardID) *stepInput {
-	shard, step := cluster.shards[id.GetSiteIndex()][id.GetIndex()], at/stepInterval+1
+	shard, step := cluster.shards[id.GetSiteIndex()][id.GetIndex()], at / *stepInterval + 1
 	input := shard.inputs[step]
 	if input == nil {
 		input = &stepInput{}
@@ -188,7 +185,7 @@ func (cluster *modelCluster) scheduleAttempt(plan *workload.Plan, attempt *workl
 
 func (cluster *modelCluster) runUntil(endAt time.Duration) {
 	for cluster.now < endAt {
-		cluster.now += stepInterval
+		cluster.now += *stepInterval
 		for _, site := range cluster.shards {
 			for _, shard := range site {
 				shard.runIteration(allocator.Time{Monotonic: cluster.now, WallMillis: 1<<40 + cluster.now.Milliseconds()})
@@ -207,8 +204,8 @@ func (shard *modelShard) runIteration(now allocator.Time) {
 		shard.proposed = slices.Delete(shard.proposed, 0, 1)
 		shard.committedBatch++
 	}
-	input := cmp.Or(shard.inputs[now.Monotonic/stepInterval], &stepInput{})
-	delete(shard.inputs, now.Monotonic/stepInterval)
+	input := cmp.Or(shard.inputs[now.Monotonic / *stepInterval], &stepInput{})
+	delete(shard.inputs, now.Monotonic / *stepInterval)
 	for _, envelope := range input.envelopes {
 		shard.allocator.Receive(now, envelope)
 	}
@@ -240,7 +237,7 @@ func (shard *modelShard) PutRow(key string, value []byte) {
 }
 
 func (shard *modelShard) Propose() {
-	shard.open.commitAt = shard.cluster.now + commitLatency
+	shard.open.commitAt = shard.cluster.now + stepsPerCommit**stepInterval
 	shard.proposed, shard.open = append(shard.proposed, shard.open), proposedBatch{}
 	if lastIndex := len(shard.spare) - 1; lastIndex >= 0 {
 		shard.open, shard.spare = shard.spare[lastIndex], shard.spare[:lastIndex]
