@@ -18,6 +18,9 @@ type matching struct {
 }
 
 func newMatching(matchedPool *pool, isEligible func(*waiter) bool) matching {
+	if len(matchedPool.waiters) == 0 {
+		return matching{}
+	}
 	requests, quantities := make([]*waiter, 0, len(matchedPool.waiters)), make([]int64, 0, len(matchedPool.waiters))
 	claimedUnits := map[*pool]int64{}
 	for _, waiter := range matchedPool.waiters {
@@ -119,7 +122,7 @@ func (releaser *releaser) reserveWaiters(pool *pool) {
 	})
 	itemCount := 0
 	for _, current := range pool.decrements {
-		if current.uncoveredUnits = current.units; current.isCombining {
+		if current.uncoveredUnits = current.units; current.isCombining && len(requests.requests) > 0 {
 			reserved, units := requests.TakeOldest(current.units, current.units)
 			for _, index := range reserved {
 				requests.requests[index].isReserved = true
@@ -138,7 +141,9 @@ func (pool *pool) expectRelease(units int64) {
 	if units <= 0 {
 		return
 	}
-	pool.dropCompletedWaiters()
+	if pool.dropCompletedWaiters(); len(pool.waiters) == 0 {
+		return
+	}
 	requests := newMatching(pool, func(waiter *waiter) bool { return !waiter.expectsRelease })
 	for _, index := range requests.TakeMatch(units, units) {
 		requests.requests[index].expectsRelease = true

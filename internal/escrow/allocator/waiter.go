@@ -19,6 +19,8 @@ type waiter struct {
 	*call
 	// itemIndex selects the pool's item if the call is a cart, unless it is observerIndex.
 	itemIndex int
+	// units is 0 for a deletion, whose units change with the limit.
+	units int64
 	claim
 	// shortageSince is the time from which the bound has shown too few reachable units, or 0. lastShortageAt is the
 	// last time at which it did, or 0.
@@ -29,11 +31,8 @@ type waiter struct {
 }
 
 func (waiter *waiter) getUnits() int64 {
-	if waiter.isObserver() {
-		return waiter.request.Cart.Items[0].Quantity
-	}
-	if waiter.cart != nil {
-		return waiter.cart.items[waiter.itemIndex].units
+	if waiter.units != 0 {
+		return waiter.units
 	}
 	return waiter.call.getUnits()
 }
@@ -41,6 +40,14 @@ func (waiter *waiter) getUnits() int64 {
 // addWaiter keeps pool.waiters in the order of their ranks.
 func (decider *decider) addWaiter(pool *pool, parked *call, itemIndex int) *waiter {
 	added := &waiter{call: parked, itemIndex: itemIndex, claim: claim{rank: decider.tree.TakeRank(decider.now.Monotonic, decider.now.WallMillis)}}
+	switch {
+	case added.isObserver():
+		added.units = parked.request.Cart.Items[0].Quantity
+	case parked.cart != nil:
+		added.units = parked.cart.items[itemIndex].units
+	case parked.deletedAccount == nil:
+		added.units = parked.getUnits()
+	}
 	pool.waiters = append(pool.waiters, added)
 	decider.watchClosing(pool)
 	return added

@@ -38,70 +38,37 @@ func (need *Need) AddClaim(claim protocol.UnitClaim) {
 
 // compareClaims is the same order at every shard and in every pool, however wrong the clocks are.
 func compareClaims(left, right protocol.UnitClaim) int {
-	return cmp.Or(cmp.Compare(left.Rank, right.Rank), cmp.Compare(left.Home, right.Home))
+	if left.Rank != right.Rank {
+		return cmp.Compare(left.Rank, right.Rank)
+	}
+	return cmp.Compare(left.Home, right.Home)
+}
+
+// skipCoveredClaims returns the claims that remain after units have gone to the first ones, and what the next one has got.
+func skipCoveredClaims(claims []protocol.UnitClaim, units int64) (remaining []protocol.UnitClaim, coveredUnits int64) {
+	for len(claims) > 0 && units >= claims[0].Units {
+		units, claims = units-claims[0].Units, claims[1:]
+	}
+	return claims, max(0, units)
 }
 
 // subtractUnits returns what remains of claims after units have gone to the first ones.
 func subtractUnits(claims []protocol.UnitClaim, units int64) []protocol.UnitClaim {
-	for len(claims) > 0 && units >= claims[0].Units {
-		units, claims = units-claims[0].Units, claims[1:]
-	}
-	if len(claims) > 0 && units > 0 {
+	if claims, units = skipCoveredClaims(claims, units); len(claims) > 0 && units > 0 {
 		claims = slices.Clone(claims)
 		claims[0].Units -= units
 	}
 	return claims
 }
 
-// rangePeerClaims yields what the claims of reachable peers still lack.
-func (pool *Pool) rangePeerClaims(yield func(pendingClaim) bool) {
-	for index := range pool.inbound {
-		if demand := &pool.inbound[index]; len(demand.Claims) > 0 && pool.tree.Peers.IsReachable(demand.peer) {
-			for _, claim := range subtractUnits(demand.Claims, pool.getInFlight(demand)) {
-				if !yield(pendingClaim{claim, demand}) {
-					return
-				}
-			}
-		}
-	}
-}
-
-func (pool *Pool) precedesRank(claim pendingClaim, rank int64) bool {
-	return compareClaims(claim.UnitClaim, protocol.UnitClaim{Rank: rank, Home: pool.tree.Shard}) < 0
-}
-
 func (claim pendingClaim) isFromMember() bool {
 	return claim.demand != nil && claim.demand.Direction == protocol.DirectionUp
 }
 
-// GetAvailableUnits returns the free units that the peers' exclusive claims leave to a request of this shard with rank. If its
-// claim isExclusive too, it yields only to a broker's members: units that followed the first claim from site to site could be
-// neither granted nor proven to be allocated.
-func (pool *Pool) GetAvailableUnits(rank int64, isExclusive bool) int64 {
-	units := pool.Account.GetFree()
-	if units == 0 {
-		return 0
-	}
-	for claim := range pool.rangePeerClaims {
-		if claim.IsExclusive && pool.precedesRank(claim, rank) && (!isExclusive || claim.isFromMember()) {
-			units = max(0, units-claim.Units)
-		}
-	}
-	return units
-}
-
-// IsYielding reports whether free units will go to a peer's claim that precedes rank.
-func (pool *Pool) IsYielding(rank int64) bool {
-	for claim := range pool.rangePeerClaims {
-		if pool.precedesRank(claim, rank) {
-			return true
-		}
-	}
-	return false
-}
-
-// listClaims returns the shard's own claims and those of its reachable peers, in order.
-func (pool *Pool) listClaims(need *Need) (claims []pendingClaim) {
+// listClaims returns the shard's own claims and those of its reachable peers, in order. The result is valid until the next
+// call for any pool.
+func (pool *Pool) listClaims(need *Need) []pendingClaim {
+	claims := pool.tree.claimBuffer[:0]
 	for _, claim := range need.claims {
 		claims = append(claims, pendingClaim{UnitClaim: claim})
 	}
@@ -111,6 +78,7 @@ func (pool *Pool) listClaims(need *Need) (claims []pendingClaim) {
 	if !failpoint.IsEnabled("own_claims_come_first") {
 		slices.SortStableFunc(claims, func(left, right pendingClaim) int { return compareClaims(left.UnitClaim, right.UnitClaim) })
 	}
+	pool.tree.claimBuffer = claims
 	return claims
 }
 
@@ -119,7 +87,9 @@ func (pool *Pool) listClaims(need *Need) (claims []pendingClaim) {
 func (pool *Pool) serveClaims(now time.Duration, need *Need) (unmet []pendingClaim) {
 	pool.completeMemberRequests(now, need)
 	var lackingUnits int64
-	for _, claim := range pool.listClaims(need) {
+	claims := pool.listClaims(need)
+	unmet = claims[:0]
+	for _, claim := range claims {
 		units := min(claim.Units, pool.getSpareUnits())
 		if claim.Units -= units; claim.Units > 0 {
 			unmet = append(unmet, claim)
@@ -142,6 +112,9 @@ func (pool *Pool) serveClaims(now time.Duration, need *Need) (unmet []pendingCla
 // completeMemberRequests serves the exclusive claims of a broker's members before other sites, while the free units
 // complete the site's first such request.
 func (pool *Pool) completeMemberRequests(now time.Duration, need *Need) {
+	if pool.Account.GetFree() == 0 || len(pool.getExclusiveSums()) == 0 {
+		return
+	}
 	for _, claim := range pool.listClaims(need) {
 		switch free := pool.Account.GetFree(); {
 		case !claim.IsExclusive || claim.demand != nil && !claim.isFromMember():
@@ -164,7 +137,7 @@ func (pool *Pool) selectClaims(unmet []pendingClaim, peer topology.ShardID) (cla
 			if source != nil || peer.GetSiteIndex() != siteIndex {
 				claim.FirstQuantity = 0 // Only a member's own broker reads it, so its changes need no other message.
 			}
-			claims = append(claims, claim.UnitClaim)
+			claims = append(slices.Grow(claims, min(len(unmet), maxClaimCount)-len(claims)), claim.UnitClaim)
 		}
 	}
 	return claims

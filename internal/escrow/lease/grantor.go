@@ -36,10 +36,10 @@ func (pool *Pool) Grant(now time.Duration, request Request, options GrantOptions
 	floor.Count = min(floor.Count, options.MaxCount)
 	granted := outstandingGrant{version: leader.version, count: floor.Count, expiresAt: request.ReceivedAt + timing.LeaseDuration}
 	if leader.isInOwnSite(request.Shard) {
-		var sumExpiresAt time.Duration
-		floor, sumExpiresAt = pool.addRemoteFloors(now, floor)
+		remoteSum := pool.getRemoteSum(now)
+		floor = floor.Add(remoteSum.floor)
 		if granted.epoch = pool.epoch; !failpoint.IsEnabled("derived_lease_outlives_input") {
-			granted.expiresAt = min(granted.expiresAt, sumExpiresAt)
+			granted.expiresAt = min(granted.expiresAt, remoteSum.expiresAt)
 		}
 		options.IsInstant = options.IsInstant || pool.account == nil // The holder list needs an account.
 	}

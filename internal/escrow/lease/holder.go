@@ -40,7 +40,7 @@ func (pool *Pool) getInput(siteIndex int) *input {
 // SendRequest asks source for a lease. It drops any lease from another shard of that site.
 func (pool *Pool) SendRequest(now time.Duration, source topology.ShardID, shortage protocol.Shortage) {
 	if current := pool.getInput(source.GetSiteIndex()); !current.isOpen || current.source != source {
-		*current = input{isOpen: true, source: source, openedAt: now}
+		*current, pool.remoteSum = input{isOpen: true, source: source, openedAt: now}, floorSum{}
 	}
 	envelope := pool.leader.log.GetEnvelope(source)
 	envelope.LeaseRequests = append(envelope.LeaseRequests, protocol.LeaseRequest{Pool: pool.name, RequestedAt: now, Shortage: shortage})
@@ -69,6 +69,7 @@ func (pool *Pool) HandleGrant(now time.Duration, from topology.ShardID, term uin
 	if failpoint.IsEnabled("recreated_input_accepts_old_lease") {
 		current.openedAt = 0
 	}
+	pool.remoteSum = floorSum{}
 	current.term, current.version, current.floor, current.duration = term, grant.Version, protocol.Floor{}, 0
 	if grant.HolderTerm != pool.leader.term || grant.RequestedAt < current.openedAt {
 		return false
@@ -111,28 +112,36 @@ func (pool *Pool) GetExpiry(siteIndex int) time.Duration {
 
 // GetRemoteFloor returns the sum of the unexpired floors of other sites.
 func (pool *Pool) GetRemoteFloor(now time.Duration) protocol.Floor {
-	sum, _ := pool.addRemoteFloors(now, protocol.Floor{})
-	return sum
+	return pool.getRemoteSum(now).floor
 }
 
-// addRemoteFloors adds the unexpired floors of other sites to floor, and returns when the sum stops being valid.
-func (pool *Pool) addRemoteFloors(now time.Duration, floor protocol.Floor) (sum protocol.Floor, expiresAt time.Duration) {
-	sum, expiresAt = floor, deadline.Never
+// floorSum is the sum of the unexpired floors of other sites. Each change of an input resets it.
+type floorSum struct {
+	floor protocol.Floor
+	// The sum is valid before expiresAt, unless a suspend has changed the suspendDetector's minRequestTime.
+	expiresAt, minRequestTime time.Duration
+}
+
+func (pool *Pool) getRemoteSum(now time.Duration) *floorSum {
+	sum, minRequestTime := &pool.remoteSum, pool.leader.suspendDetector.minRequestTime
+	if now < sum.expiresAt && minRequestTime == sum.minRequestTime {
+		return sum
+	}
+	*sum = floorSum{expiresAt: deadline.Never, minRequestTime: minRequestTime}
 	for siteIndex := range pool.inputs {
-		remote, remoteExpiresAt := pool.inputs[siteIndex].floor, pool.GetExpiry(siteIndex)
-		if siteIndex != pool.leader.shard.GetSiteIndex() && now < remoteExpiresAt && remote != (protocol.Floor{}) {
-			sum = sum.Add(remote)
-			expiresAt = min(expiresAt, remoteExpiresAt)
+		remote, expiresAt := pool.inputs[siteIndex].floor, pool.GetExpiry(siteIndex)
+		if siteIndex != pool.leader.shard.GetSiteIndex() && now < expiresAt && remote != (protocol.Floor{}) {
+			sum.floor, sum.expiresAt = sum.floor.Add(remote), min(sum.expiresAt, expiresAt)
 		}
 	}
-	return sum, expiresAt
+	return sum
 }
 
 // GetMaxUnallocated returns a number that the pool's unallocated units did not exceed at some instant from since to
 // now, or protocol.NoBound.
 func (pool *Pool) GetMaxUnallocated(now, since time.Duration) int64 {
 	ownFloor, _ := pool.GetOwnFloor()
-	sum, _ := pool.addRemoteFloors(now, ownFloor)
+	sum := ownFloor.Add(pool.getRemoteSum(now).floor)
 	siteIndex := pool.leader.shard.GetSiteIndex()
 	bound := &pool.inputs[siteIndex]
 	if failpoint.IsEnabled("bound_without_origin") {

@@ -28,6 +28,7 @@ type Pool struct {
 
 	// inputs is indexed by site.
 	inputs      []input
+	remoteSum   floorSum
 	pendingAcks []pendingAck
 }
 

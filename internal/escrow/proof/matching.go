@@ -20,9 +20,10 @@ const sumsBitCount = 64
 // RecordRelease counts a release that starts to search for a match at this shard.
 func (pool *Pool) RecordRelease(now time.Duration) { pool.releases.AddEvent(now, 1) }
 
-// GetReleaseRouter returns what the shard knows about the requests that could match a release.
+// GetReleaseRouter returns what the shard knows about the requests that could match a release. It is valid until the next
+// call for any pool.
 func (pool *Pool) GetReleaseRouter(now time.Duration) release.Router {
-	router := release.Router{IsBroker: pool.tree.IsPrimary(pool.name, pool.tree.Shard), Quantities: pool.seenQuantities}
+	router := release.Router{IsBroker: pool.tree.IsPrimary(pool.name, pool.tree.Shard), Quantities: pool.seenQuantities, Targets: pool.targetBuffer[:0]}
 	// The broker sees every request of a member without a lease.
 	if router.IsBroker || pool.holdsBound(now) {
 		router.Rate = pool.getMatchRate(now)
@@ -40,7 +41,7 @@ func (pool *Pool) GetReleaseRouter(now time.Duration) release.Router {
 			router.Targets = append(router.Targets, release.Target{Shard: current.Shard, SpareRate: current.shortage.Rate, RoundTrip: roundTrip})
 		}
 	}
-	if pool.account.GetCount() > protocol.MaxUnits {
+	if pool.targetBuffer = router.Targets; pool.account.GetCount() > protocol.MaxUnits {
 		router.Targets = nil // A release that is resold elsewhere leaves its count here, which must not overflow.
 	}
 	return router

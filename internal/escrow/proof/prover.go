@@ -9,6 +9,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/broker"
 	"github.com/escrowd/escrowd/internal/escrow/lease"
+	"github.com/escrowd/escrowd/internal/escrow/release"
 )
 
 // Prover is the state that all pools of one shard's leader share.
@@ -17,6 +18,8 @@ type Prover struct {
 	leader *lease.Leader
 	// roundTrips is keyed by site index.
 	roundTrips map[int]time.Duration
+	// targetBuffer backs the Targets of the latest GetReleaseRouter.
+	targetBuffer []release.Target
 }
 
 // NewProver returns the state for one term.

@@ -26,7 +26,8 @@ type Matcher struct {
 // NewMatcher takes the quantities of the requests, oldest first.
 func NewMatcher(quantities []int64) *Matcher {
 	count := len(quantities)
-	sorted, tree, leaves := make([]int, count), make([]int, 2*count), make([]int, count)
+	indexes := make([]int, 4*count)
+	sorted, tree, leaves := indexes[:count], indexes[count:3*count], indexes[3*count:]
 	for index := range sorted {
 		sorted[index] = index
 	}
