@@ -149,6 +149,9 @@ func (allocator *Allocator) advancePools() {
 	for len(allocator.pools.touchedPools) > 0 || len(allocator.calls.resumedCalls) > 0 {
 		allocator.dispatchResumedCalls()
 		for index := 0; index < len(allocator.pools.touchedPools); index++ { //nolint:intrange // A cart touches its other pools, which extends the slice.
+			if index%prefetchGroupSize == 0 {
+				prefetchPools(allocator.pools.touchedPools[index:])
+			}
 			pool := allocator.pools.touchedPools[index]
 			allocator.advancePool(pool)
 			pool.isTouched = false

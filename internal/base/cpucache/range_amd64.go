@@ -1,0 +1,6 @@
+package cpucache
+
+import "unsafe"
+
+//go:noescape
+func loadRange(start unsafe.Pointer, size uintptr)
