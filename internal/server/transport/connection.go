@@ -41,7 +41,7 @@ type connection struct {
 }
 
 func (transport *Transport) newConnection(conn net.Conn) (*connection, error) {
-	socket, err := newQueuedSocket(conn.(*net.TCPConn))
+	socket, err := newQueuedSocket(conn)
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
@@ -67,7 +67,7 @@ func (connection *connection) closeGracefully() { _ = connection.link.Close() }
 
 // discardAndClose also drops the kernel's send buffer, so that no stale backlog follows a heal.
 func (connection *connection) discardAndClose() {
-	_ = connection.socket.tcp.SetLinger(0)
+	_ = connection.socket.SetLinger(0)
 	connection.closeGracefully()
 }
 
@@ -90,7 +90,7 @@ func (transport *Transport) initiateHandshake(connection *connection, peerID top
 	if err := transport.exchangeHellos(connection, peerID); err != nil {
 		return err
 	}
-	return transport.exchangeEndpoints(connection, connection.socket.tcp.LocalAddr())
+	return transport.exchangeEndpoints(connection, connection.socket.LocalAddr())
 }
 
 func (transport *Transport) exchangeHellos(connection *connection, peerID topology.NodeID) error {
@@ -155,7 +155,7 @@ func (transport *Transport) acceptHandshake(connection *connection) (*peer, erro
 	}
 	// A node that resumes from a pause accepts dials that were abandoned long ago. They never send their endpoint,
 	// so they cannot replace a live connection.
-	return source, transport.exchangeEndpoints(connection, connection.socket.tcp.RemoteAddr())
+	return source, transport.exchangeEndpoints(connection, connection.socket.RemoteAddr())
 }
 
 func (transport *Transport) writeHello(connection *connection, destination topology.NodeID) error {

@@ -127,7 +127,7 @@ func (peer *peer) dialAddress(ctx context.Context) (net.Conn, error) {
 	if transport.emulator != nil && transport.emulator.WaitForConnect(ctx, transport.node.GetSiteIndex(), peer.id.GetSiteIndex()) != nil {
 		return nil, os.ErrDeadlineExceeded
 	}
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", transport.getNode(peer.id).PeerAddress)
+	return transport.dialContext(ctx, "tcp", transport.getNode(peer.id).PeerAddress)
 }
 
 func (peer *peer) attemptConnect(ctx context.Context, results chan<- connectResult) {

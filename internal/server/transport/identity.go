@@ -133,7 +133,7 @@ func (peer *peer) dropFormerProcesses(candidates []processID, address string, ow
 	for _, open := range []*connection{peer.dialled, peer.accepted} {
 		if open != nil && slices.Contains(peer.formerProcesses, open.process) {
 			peer.transport.logger.Warn("ignoring a second process of a peer; stop the machine that was replaced",
-				"peer", peer.getName(), "peer_address", address, "ignored_address", open.socket.tcp.RemoteAddr().String())
+				"peer", peer.getName(), "peer_address", address, "ignored_address", open.socket.RemoteAddr().String())
 			open.discardAndClose()
 			peer.removeConnection(open)
 		}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -38,6 +39,8 @@ type networkOptions struct {
 	// roundTrip enables emulation if it is not 0.
 	roundTrip time.Duration
 	useTLS    bool
+	// isInMemory is for runOnFakeClock.
+	isInMemory bool
 }
 
 // testNetwork is a cluster of transports in one process. A node that has not been started accepts TCP
@@ -46,6 +49,7 @@ type testNetwork struct {
 	testing.TB
 	file      *config.File
 	links     *emulation.Table
+	memory    *memoryNetwork // nil on real sockets
 	listeners map[topology.NodeID]net.Listener
 	nodes     map[topology.NodeID]*Transport
 
@@ -63,10 +67,13 @@ func newTestNetwork(tb testing.TB, options networkOptions) *testNetwork {
 		listeners: map[topology.NodeID]net.Listener{},
 		nodes:     map[topology.NodeID]*Transport{},
 	}
+	if options.isInMemory {
+		network.memory = newMemoryNetwork()
+	}
 	for siteIndex := range options.siteCount {
 		site := topology.Site{Name: fmt.Sprint("site", siteIndex), ShardCount: options.nodesPerSite}
 		for index := range options.nodesPerSite {
-			listener := apitest.Listen(tb, &topology.Node{})
+			listener := network.openListener()
 			network.listeners[topology.MakeNodeID(siteIndex, index)] = listener
 			name, address := fmt.Sprintf("%s-%d", site.Name, index), listener.Addr().String()
 			site.Nodes = append(site.Nodes, topology.Node{Name: name, Host: name, ClientAddress: address, PeerAddress: address})
@@ -87,6 +94,23 @@ func newTestNetwork(tb testing.TB, options networkOptions) *testNetwork {
 		}
 	}
 	return network
+}
+
+func (network *testNetwork) openListener() net.Listener {
+	if network.memory == nil {
+		return apitest.Listen(network.TB, &topology.Node{})
+	}
+	listener := network.memory.openListener()
+	network.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+// getDialer returns the dial function of the process that owns listener.
+func getDialer(listener net.Listener) func(ctx context.Context, network, address string) (net.Conn, error) {
+	if owner, isInMemory := listener.(*memoryListener); isInMemory {
+		return owner.dialAddress
+	}
+	return (&net.Dialer{}).DialContext
 }
 
 func (network *testNetwork) requireNoError(err error) {
@@ -122,6 +146,9 @@ func (network *testNetwork) startNode(id topology.NodeID, overrides ...func(*Con
 			}
 		},
 		GetClusterVersion: func() protocol.Version { return protocol.SupportedVersions.Max },
+	}
+	if network.memory != nil {
+		nodeConfig.dialContext = getDialer(nodeConfig.Listener)
 	}
 	for _, override := range overrides {
 		override(&nodeConfig)

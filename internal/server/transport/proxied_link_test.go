@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"io"
 	"net"
 	"slices"
@@ -31,9 +32,7 @@ func (writer *cuttableWriter) Write(data []byte) (int, error) {
 
 // startProxy returns the address of a TCP proxy to target, which closes new connections during a cut.
 func (network *testNetwork) startProxy(target string, isCut *atomic.Bool) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	network.requireNoError(err)
-	network.Cleanup(func() { _ = listener.Close() })
+	listener := network.openListener()
 	forward := func(to, from net.Conn) {
 		writer := &cuttableWriter{Writer: to, isCut: isCut}
 		_, _ = io.Copy(writer, from)
@@ -45,7 +44,7 @@ func (network *testNetwork) startProxy(target string, isCut *atomic.Bool) string
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
 			if isCut.Load() {
 				_ = accepted.Close()
-			} else if dialled, err := net.Dial("tcp", target); err == nil {
+			} else if dialled, err := getDialer(listener)(context.Background(), "tcp", target); err == nil {
 				go forward(accepted, dialled)
 				go forward(dialled, accepted)
 			}
@@ -85,56 +84,62 @@ func checkHealBehindProxy(t *testing.T, options networkOptions, other topology.N
 }
 
 func TestLinkBetweenSitesHealsBehindProxy(t *testing.T) {
-	t.Parallel()
-	checkHealBehindProxy(t, networkOptions{siteCount: 2, nodesPerSite: 1, useTLS: true}, remoteNode)
+	runOnFakeClock(t, func(t *testing.T) {
+		checkHealBehindProxy(t, networkOptions{siteCount: 2, nodesPerSite: 1, useTLS: true, isInMemory: true}, remoteNode)
+	})
 }
 
 func TestOnlyLinkInsideASiteHealsBehindProxy(t *testing.T) {
-	t.Parallel()
-	checkHealBehindProxy(t, networkOptions{siteCount: 1, nodesPerSite: 2, useTLS: true}, localNode+1)
+	runOnFakeClock(t, func(t *testing.T) {
+		checkHealBehindProxy(t, networkOptions{siteCount: 1, nodesPerSite: 2, useTLS: true, isInMemory: true}, localNode+1)
+	})
 }
 
 // The other nodes do not run, so none relays.
 func TestKnownBugOnlyLinkInsideALargeSiteHealsLateBehindProxy(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "got no response", func(t *testing.T) {
-		checkHealBehindProxy(t, networkOptions{siteCount: 1, nodesPerSite: largestSiteSize}, localNode+1)
+		runOnFakeClock(t, func(t *testing.T) {
+			checkHealBehindProxy(t, networkOptions{siteCount: 1, nodesPerSite: largestSiteSize, isInMemory: true}, localNode+1)
+		})
 	})
 }
 
 func TestFailedLinkInsideASiteIsRelayed(t *testing.T) {
-	t.Parallel()
-	other := localNode + 1
-	network, isCut := startProxiedPair(t, networkOptions{siteCount: 1, nodesPerSite: 4, useTLS: true}, other)
-	network.startAllNodes()
-	isCut.Store(true)
-	for range 3 {
-		t.Log("response:", network.requireResponse(localNode, other, healLimit))
-		t.Log("response in the other direction:", network.requireResponse(other, localNode, healLimit))
-	}
-	if !network.getLink(localNode, other).Relayed {
-		t.Errorf("links=%+v do not report the relay", network.nodes[localNode].GetLinks())
-	}
-	relay := network.nodes[localNode].getPeer(other).returnHop.getNeighbour(network.nodes[localNode].getNow())
-	if relay == nil {
-		relay = network.nodes[localNode].getPeer(other + 1)
-	}
-	network.nodes[relay.id].Close()
-	t.Log("response through another relay:", network.requireResponse(localNode, other, healLimit))
+	runOnFakeClock(t, func(t *testing.T) {
+		other := localNode + 1
+		network, isCut := startProxiedPair(t, networkOptions{siteCount: 1, nodesPerSite: 4, useTLS: true, isInMemory: true}, other)
+		network.startAllNodes()
+		isCut.Store(true)
+		for range 3 {
+			t.Log("response:", network.requireResponse(localNode, other, healLimit))
+			t.Log("response in the other direction:", network.requireResponse(other, localNode, healLimit))
+		}
+		if !network.getLink(localNode, other).Relayed {
+			t.Errorf("links=%+v do not report the relay", network.nodes[localNode].GetLinks())
+		}
+		relay := network.nodes[localNode].getPeer(other).returnHop.getNeighbour(network.nodes[localNode].getNow())
+		if relay == nil {
+			relay = network.nodes[localNode].getPeer(other + 1)
+		}
+		network.nodes[relay.id].Close()
+		t.Log("response through another relay:", network.requireResponse(localNode, other, healLimit))
+	})
 }
 
 func TestSilentLocalPeerCausesFewCopies(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t, networkOptions{siteCount: 1, nodesPerSite: 3})
-	sender, relay := network.startNode(localNode), network.startNode(localNode+2)
-	startTime := time.Now()
-	for range 2000 {
-		sender.Send(localNode+1, []byte("to the paused node"))
-		time.Sleep(time.Millisecond)
-	}
-	// Each frame of the sender is a copy or an acknowledgement, since the paused node has no connection.
-	count, limit := sender.GetCounters().MessagesSent, 2*uint64(time.Since(startTime)/holdCopyInterval+1)
-	if count > limit {
-		t.Errorf("sentCount=%d, expected at most %d; the relay has counters=%+v", count, limit, relay.GetCounters())
-	}
+	runOnFakeClock(t, func(t *testing.T) {
+		network := newTestNetwork(t, networkOptions{siteCount: 1, nodesPerSite: 3, isInMemory: true})
+		sender, relay := network.startNode(localNode), network.startNode(localNode+2)
+		startTime := time.Now()
+		for range 2000 {
+			sender.Send(localNode+1, []byte("to the paused node"))
+			time.Sleep(time.Millisecond)
+		}
+		// Each frame of the sender is a copy or an acknowledgement, since the paused node has no connection.
+		count, limit := sender.GetCounters().MessagesSent, 2*uint64(time.Since(startTime)/holdCopyInterval+1)
+		if count > limit {
+			t.Errorf("sentCount=%d, expected at most %d; the relay has counters=%+v", count, limit, relay.GetCounters())
+		}
+	})
 }

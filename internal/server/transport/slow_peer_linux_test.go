@@ -89,7 +89,7 @@ func TestSlowPeerGetsFewDialsFromItsSite(t *testing.T) {
 func TestConnectionThatLosesEveryPacketIsReplaced(t *testing.T) {
 	network, remoteEnd := newConnectedPair(t)
 	remoteEnd.mutex.Lock()
-	raw, err := remoteEnd.accepted.socket.tcp.SyscallConn()
+	raw, err := remoteEnd.accepted.socket.tcpSocket.(kernelSocket).tcp.SyscallConn()
 	remoteEnd.mutex.Unlock()
 	network.requireNoError(err)
 	network.requireNoError(raw.Control(func(descriptor uintptr) {

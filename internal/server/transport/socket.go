@@ -7,14 +7,28 @@ import (
 	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
+// tcpSocket is a kernelSocket, except in the tests that run on a fake clock.
+type tcpSocket interface {
+	net.Conn
+	WriteWithoutWaiting(data []byte) (int, error)
+	SetLinger(seconds int) error
+	isAcknowledged() bool
+}
+
+type kernelSocket struct {
+	*rawio.Conn
+	tcp *net.TCPConn
+}
+
+func (socket kernelSocket) SetLinger(seconds int) error { return socket.tcp.SetLinger(seconds) }
+
 // queuedSocket is a TCP connection whose Write never blocks. While the kernel accepts the data, it
 // is written on the caller's goroutine. The remainder is queued for a goroutine that exists only
 // until the queue is empty. Emulation and TLS are layered on top, and so share the fast path.
 //
 // Write errors are discarded: the reader of a broken connection fails too, and handles it.
 type queuedSocket struct {
-	*rawio.Conn
-	tcp *net.TCPConn
+	tcpSocket
 
 	mutex sync.Mutex
 	// queue is nil while nothing is waiting.
@@ -25,10 +39,13 @@ type queuedSocket struct {
 	isDraining  bool
 }
 
-func newQueuedSocket(conn *net.TCPConn) (*queuedSocket, error) {
-	socket := &queuedSocket{Conn: rawio.NewConn(conn), tcp: conn}
+func newQueuedSocket(conn net.Conn) (*queuedSocket, error) {
+	tcp, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return &queuedSocket{tcpSocket: conn.(tcpSocket)}, nil
+	}
 	// An idle link carries no traffic. A failure is detected when the link is next used.
-	return socket, conn.SetKeepAlive(false)
+	return &queuedSocket{tcpSocket: kernelSocket{rawio.NewConn(tcp), tcp}}, tcp.SetKeepAlive(false)
 }
 
 func (socket *queuedSocket) Write(data []byte) (int, error) {
@@ -75,7 +92,7 @@ func (socket *queuedSocket) flushQueue() {
 // drainQueue writes buffer from offset, and then whatever was queued meanwhile.
 func (socket *queuedSocket) drainQueue(buffer *[]byte, offset int) {
 	for buffer != nil {
-		_, _ = socket.Conn.Write((*buffer)[offset:])
+		_, _ = socket.tcpSocket.Write((*buffer)[offset:])
 		size := len(*buffer) - offset
 		releaseBuffer(buffer)
 

@@ -3,7 +3,7 @@ package transport
 import "golang.org/x/sys/unix"
 
 // isAcknowledged reports whether the peer's kernel acknowledges what is sent, whether or not its process reads it.
-func (socket *queuedSocket) isAcknowledged() (isAcknowledged bool) {
+func (socket kernelSocket) isAcknowledged() (isAcknowledged bool) {
 	raw, err := socket.tcp.SyscallConn()
 	if err != nil {
 		return false

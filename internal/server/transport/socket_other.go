@@ -2,4 +2,4 @@
 
 package transport
 
-func (*queuedSocket) isAcknowledged() bool { return false }
+func (kernelSocket) isAcknowledged() bool { return false }

@@ -43,6 +43,9 @@ type Config struct {
 	AnswerFormerProcess func(peer topology.NodeID, payload []byte) []byte
 	// GetClusterVersion is called concurrently, in each handshake.
 	GetClusterVersion func() protocol.Version
+
+	// dialContext, unless nil, replaces TCP in a test.
+	dialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Counters are cumulative since New.
@@ -71,6 +74,7 @@ type Transport struct {
 	process             processID
 	answerFormerProcess func(peer topology.NodeID, payload []byte) []byte
 	getClusterVersion   func() protocol.Version
+	dialContext         func(ctx context.Context, network, address string) (net.Conn, error)
 
 	startTime  time.Time
 	lifetime   context.Context
@@ -128,6 +132,9 @@ func New(config Config) *Transport {
 		verificationLimiter: rate.NewLimiter(verificationRate, 1),
 		answerFormerProcess: config.AnswerFormerProcess,
 		getClusterVersion:   config.GetClusterVersion,
+	}
+	if transport.dialContext = config.dialContext; config.dialContext == nil {
+		transport.dialContext = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
 	transport.absenceLogLimiter = rate.NewLimiter(rate.Every(absenceLogInterval), 1)
 	transport.timeoutLogLimiter = rate.NewLimiter(rate.Every(time.Second), timeoutLogBurst)

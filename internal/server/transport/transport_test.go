@@ -47,51 +47,53 @@ func TestPayloadsArriveIntact(t *testing.T) {
 }
 
 func TestIdleLinkCarriesNoTraffic(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t, networkOptions{siteCount: 1, nodesPerSite: 3}).startAllNodes()
-	network.requireResponse(0, 1, testTimeout)
-	network.nodes[0].Send(1, []byte("needs an acknowledgement"))
-	time.Sleep(time.Second)
-	before := network.sumCounters()
-	time.Sleep(time.Second)
-	if after := network.sumCounters(); after != before {
-		t.Errorf("counters moved from %+v to %+v on idle links", before, after)
-	}
-	if links := network.nodes[0].GetLinks(); len(links) != 1 || !links[0].Reachable {
-		t.Errorf("links=%+v, expected only node 1, reachable", links)
-	}
+	runOnFakeClock(t, func(t *testing.T) {
+		network := newTestNetwork(t, networkOptions{siteCount: 1, nodesPerSite: 3, isInMemory: true}).startAllNodes()
+		network.requireResponse(0, 1, testTimeout)
+		network.nodes[0].Send(1, []byte("needs an acknowledgement"))
+		time.Sleep(time.Second)
+		before := network.sumCounters()
+		time.Sleep(time.Second)
+		if after := network.sumCounters(); after != before {
+			t.Errorf("counters moved from %+v to %+v on idle links", before, after)
+		}
+		if links := network.nodes[0].GetLinks(); len(links) != 1 || !links[0].Reachable {
+			t.Errorf("links=%+v, expected only node 1, reachable", links)
+		}
+	})
 }
 
 func TestResponsesCarryTheAcknowledgements(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t, networkOptions{siteCount: 1, nodesPerSite: 2}).startAllNodes()
-	const requestCount = 10
-	for range requestCount {
-		network.requireResponse(0, 1, testTimeout)
-		time.Sleep(3 * tickInterval)
-	}
-	// The slack allows for a retransmission on a busy machine.
-	if sent := network.sumCounters().MessagesSent; sent > 2*requestCount+4 {
-		t.Errorf("MessagesSent=%d for requestCount=%d, expected 2 each", sent, requestCount)
-	}
+	runOnFakeClock(t, func(t *testing.T) {
+		network := newTestNetwork(t, networkOptions{siteCount: 1, nodesPerSite: 2, isInMemory: true}).startAllNodes()
+		const requestCount = 10
+		for range requestCount {
+			network.requireResponse(0, 1, testTimeout)
+			time.Sleep(3 * tickInterval)
+		}
+		if sent := network.sumCounters().MessagesSent; sent > 2*requestCount+1 {
+			t.Errorf("MessagesSent=%d for requestCount=%d, expected 2 each", sent, requestCount)
+		}
+	})
 }
 
 func TestSimultaneousDialsConvergeOnOneConnection(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t, networkOptions{siteCount: 2, nodesPerSite: 1, roundTrip: 40 * time.Millisecond}).startAllNodes()
-	network.nodes[remoteNode].Send(localNode, []byte("starts the second dial"))
-	for range 3 {
-		network.requireResponse(localNode, remoteNode, testTimeout)
-	}
-	getSocket := func(from, to topology.NodeID) net.Conn {
-		peer := network.nodes[from].getPeer(to)
-		peer.mutex.Lock()
-		defer peer.mutex.Unlock()
-		return peer.current.socket
-	}
-	if first, second := getSocket(localNode, remoteNode).LocalAddr(), getSocket(remoteNode, localNode).RemoteAddr(); first.String() != second.String() {
-		t.Errorf("the nodes send on different connections, %s and %s", first, second)
-	}
+	runOnFakeClock(t, func(t *testing.T) {
+		network := newTestNetwork(t, networkOptions{siteCount: 2, nodesPerSite: 1, roundTrip: 40 * time.Millisecond, isInMemory: true}).startAllNodes()
+		network.nodes[remoteNode].Send(localNode, []byte("starts the second dial"))
+		for range 3 {
+			network.requireResponse(localNode, remoteNode, testTimeout)
+		}
+		getSocket := func(from, to topology.NodeID) net.Conn {
+			peer := network.nodes[from].getPeer(to)
+			peer.mutex.Lock()
+			defer peer.mutex.Unlock()
+			return peer.current.socket
+		}
+		if first, second := getSocket(localNode, remoteNode).LocalAddr(), getSocket(remoteNode, localNode).RemoteAddr(); first.String() != second.String() {
+			t.Errorf("the nodes send on different connections, %s and %s", first, second)
+		}
+	})
 }
 
 func TestBlockedReceiverBoundsTheQueueAndKeepsTheConnection(t *testing.T) {
