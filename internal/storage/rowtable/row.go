@@ -15,10 +15,10 @@ type storedRow struct {
 	keySize uint32
 }
 
-// mutableRow is a row that has been replaced, and so probably will be again. No clone shares it while Table.mutableRows has it.
+// mutableRow is a row that has been replaced, and so probably will be again. No clone shares it while rowTree.mutableRows has it.
 type mutableRow struct {
 	key string
-	// content is the key and the value, so that a Put compares and writes the same cache lines.
+	// content is the key and the value, so that a write compares and writes the same cache lines.
 	content []byte
 	rank    Rank
 }

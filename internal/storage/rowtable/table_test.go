@@ -46,6 +46,12 @@ func reloadTable(table *Table, firstRow int) *Table {
 }
 
 func (modeled modeledTable) checkContents(t *rapid.T) {
+	for _, key := range []string{"a", "1", "10"} { // First, while writes may be queued.
+		expected, isExpected := modeled.expected[key]
+		if actual, found := modeled.table.Get(key); actual != expected || found != isExpected {
+			t.Fatalf("key=%q has value=%q and found=%t, expected %q and %t", key, actual, found, expected, isExpected)
+		}
+	}
 	if actual := maps.Collect(modeled.table.RangeRows("")); !maps.Equal(actual, modeled.expected) {
 		t.Fatalf("rows=%q, expected %q", actual, modeled.expected)
 	}
@@ -141,9 +147,26 @@ func TestReplacedRowsMatchMaps(t *testing.T) {
 }
 
 func TestRepeatedReplacementAllocatesNothing(t *testing.T) {
-	table, key, value := New(rankByLength), []byte("key"), []byte("ab")
-	table.Put(key, value)
-	if count := testing.AllocsPerRun(10, func() { table.Put(key, value) }); count != 0 {
-		t.Fatalf("a Put has allocationCount=%v, expected 0", count)
+	tree, key, value := newRowTree(rankByLength), []byte("key"), []byte("ab")
+	tree.putRow(key, value)
+	if count := testing.AllocsPerRun(10, func() { tree.putRow(key, value) }); count != 0 {
+		t.Fatalf("putRow has allocationCount=%v, expected 0", count)
 	}
+}
+
+func TestBackgroundBatchesKeepTheOrderOfWrites(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		modeled, keyCount := modeledTable{New(rankByLength), map[string]string{}}, rapid.IntRange(1, 50).Draw(t, "keyCount")
+		writeCount := maxQueuedWrites*rapid.IntRange(1, 4).Draw(t, "batchCount") + rapid.IntRange(-1, 2).Draw(t, "extraWriteCount")
+		for index := range writeCount {
+			if key, value := strconv.Itoa(index%keyCount), strconv.Itoa(index%997); index%7 == 0 {
+				modeled.table.Delete(key)
+				delete(modeled.expected, key)
+			} else {
+				modeled.table.Put([]byte(key), []byte(value))
+				modeled.expected[key] = value
+			}
+		}
+		modeled.checkContents(t)
+	})
 }
