@@ -15,6 +15,9 @@ const (
 	roundBudgetPerThread = 128
 	// Each class may use 1/reservedShareDivisor of a round before any higher class, so that none starves.
 	reservedShareDivisor = 16
+	// Queued reads get at most 1/readShareDivisor of a round beyond that, even if nothing else waits. A grant takes about four
+	// rounds, so full rounds of reads would delay it several times over.
+	readShareDivisor = 16
 	// minOverloadWait is a few rounds, so that a short burst is no overload.
 	minOverloadWait = 20 * time.Millisecond
 	// roomPollInterval is the length of a round that admitted nothing because the backend had no room.
@@ -112,7 +115,11 @@ func (queue *Queue) startRound() (hasWaiters, hasAdmitted bool) {
 		admittedCount += queue.admitWaiters(class, min(queue.roundBudget/reservedShareDivisor, queue.getRoom(class)-admittedCount))
 	}
 	for class := Class(0); class < classCount && !hasWaiters; class++ {
-		admittedCount += queue.admitWaiters(class, min(queue.budget, queue.getRoom(class)-admittedCount))
+		budget := queue.budget
+		if class == ClassRead {
+			budget = min(budget, queue.roundBudget/readShareDivisor)
+		}
+		admittedCount += queue.admitWaiters(class, min(budget, queue.getRoom(class)-admittedCount))
 		hasWaiters = queue.waiters[class].head != nil
 	}
 	queue.isDispatching = hasWaiters

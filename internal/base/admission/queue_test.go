@@ -65,7 +65,7 @@ func TestRoundsAdmitByClassAndStarveNone(t *testing.T) {
 		model.startRequests(ClassOrder, 200)
 		model.startRequests(ClassCompletion, 150)
 		assertCountsAfter(t, 0, &model.admittedCounts, [...]int64{0, 0, 0, 128})
-		for _, expected := range [][classCount]int64{{104, 8, 8, 8}, {46, 73, 1, 8}, {0, 119, 0, 9}, {0, 0, 0, 128}} {
+		for _, expected := range [][classCount]int64{{104, 8, 8, 8}, {46, 73, 1, 8}, {0, 119, 0, 9}, {0, 0, 0, 16}} {
 			assertCountsAfter(t, roundDuration, &model.admittedCounts, expected)
 		}
 		if model.IsOverloaded() {
