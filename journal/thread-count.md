@@ -57,7 +57,7 @@ Under `fsfreeze` of ext4 and load, `/readyz` was `503` within 31 ms, and `/metri
 - **A node can start from two threads, and add more as its load grows.** That saves 12% of the CPU against ten at an equal p99, and was merged. But all those runs had a steady load. When one node with eight threads went
   from 500 to 25,500 requests/s at once, its p99 was 80, 109 and 165 ms, against 2.2 to 3.4 on fixed threads. Giving it all threads after 50 ms of saturation ("Give a burst all threads after 50 ms") had 20, 95 and 216 ms.
   An opening sale is that burst, so it was removed. With only the disk thread, seven of nine runs had 2.4 to 3.5 ms and two 40 and 47; without it, eight had 2.3 to 3.3 and one 38. The machine was shared.
-  **The proxy still follows its load, and probably has this weakness.**
+  The proxy [had the same weakness](proxy.md#a-sudden-burst).
 - **One thread would have the shortest waits at 30% utilization.** It has the lowest median. But in 1.7% of the time, one of the three nodes was in a job of 0.5 to 2.5 ms: a scrape of
   `/metrics`, a garbage collection or a poll of the pool table. A single thread polls no socket meanwhile. The needless wake-up of a second thread is also what hands it the poller.
 - **Raising `GOMAXPROCS` during such jobs would fix that.** About 40 changes a second, each of which stops the process, made the p99 the worst of all. A change also waits for a whole garbage

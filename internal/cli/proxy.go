@@ -18,7 +18,6 @@ import (
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/base/logqueue"
-	"github.com/escrowd/escrowd/internal/base/threads"
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/server/proxy"
 )
@@ -101,7 +100,6 @@ func runProxy(ctx context.Context, options proxyOptions, logger *slog.Logger) er
 	defer runtime.KeepAlive(make([]byte, heapBallastSize))
 
 	server := proxy.New(proxy.Config{Endpoints: options.urls, TLS: tlsConfig, AllowedHosts: options.allowedHosts, Logger: logger})
-	go threads.FollowLoad(ctx) // proxy.New must see the full thread count.
 	monitor := &http.Server{Handler: server.GetMonitorHandler(), ReadTimeout: monitorTimeout, WriteTimeout: monitorTimeout}
 	defer monitor.Close()
 	defer drainServer(server.Shutdown, logger)

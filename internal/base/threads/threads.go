@@ -1,7 +1,7 @@
 // Package threads saves a lightly loaded process the wake-ups of threads.
 //
 // While the Go scheduler has an idle processor, each hand-off between goroutines wakes a thread, which finds no work and
-// sleeps again. At light load that is a third of the CPU time: see journal/proxy.md and journal/thread-count.md.
+// sleeps again. At light load that is a third of the CPU time: see journal/thread-count.md.
 package threads
 
 import (
@@ -14,23 +14,12 @@ import (
 
 const (
 	sampleInterval = 250 * time.Millisecond
-	// maxUtilization of each thread keeps the run queue short, and triples the count of saturated threads in one interval.
-	maxUtilization = 0.4
 	// loadDecay per interval halves a past load in 3 s. Each change of the count stops the process briefly.
 	loadDecay = 0.94
 )
 
 // isControlled is global, like GOMAXPROCS.
 var isControlled atomic.Bool
-
-// FollowLoad varies GOMAXPROCS between 1 and its present value until ctx ends. A sudden burst then waits for its threads.
-func FollowLoad(ctx context.Context) {
-	controlCount(ctx, func(peakLoad float64, maxCount int) { runtime.GOMAXPROCS(selectCount(peakLoad, maxCount)) })
-}
-
-func selectCount(peakLoad float64, maxCount int) int {
-	return min(1+int(peakLoad/maxUtilization), maxCount)
-}
 
 // controlCount passes the recent peak of the load, in cores, and the initial GOMAXPROCS to adjust. It restores GOMAXPROCS when ctx ends.
 // It returns at once if that is 1, or if another call is running.
