@@ -126,6 +126,7 @@ Saving the list of lease holders lazily would remove at most 8% of the row write
 **The failure of run 1 is probably a late expiry, and that is not proven.** Without faults the checker takes each hold for expired 2 s after its time. It reported seven refusals of one floor between 16.1 and 16.4 s,
 while at least 2 of its 10,000 seats had to be free. That bound was met only by such assumed expiries or by reads, which the summaries do not tell apart. By the acknowledged grants, 18 seats were missing from 15.2 to 16.5 s and were
 sold again by 18.4 s, and tries got `rights_unreachable` from 15 to 17 s. That fits a shard or a broker that was stalled for over 2 s. Run 3 repeated the load with late expiries allowed, and passed.
+[Later attempts](late-expiry-or-false-refusal.md) reproduced that signature with pauses, and found no false refusal.
 
 The answers to the questions:
 

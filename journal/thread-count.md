@@ -52,6 +52,9 @@ saturated process, goroutines that are queued on its processor would wait that l
 
 Under `fsfreeze` of ext4 and load, `/readyz` was `503` within 31 ms, and `/metrics` reported the stall.
 
+A model-labelled review read the hand-off for lost or repeated jobs, and the wait for its effects on collections, timers and `GOMAXPROCS`. It found no fault. The thread stops by the CPU time that the process gets, so it stays
+in a process that other programs starve.
+
 ## Wrong guesses
 
 - **A node can start from two threads, and add more as its load grows.** That saves 12% of the CPU against ten at an equal p99, and was merged. But all those runs had a steady load. When one node with eight threads went
