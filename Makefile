@@ -4,7 +4,7 @@ GO_MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './bu
 LONG_TEST := ESCROWD_LONG_TESTS=1 go test -count 1 -timeout 2h
 SIMULATED_PACKAGES := ./internal/testing/sim ./internal/replication/...
 
-.PHONY: build test test-long test-simulated test-real-time promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook test-upgrade model lint lint-js generate
+.PHONY: build test test-long test-simulated test-simulated-samples test-after-runbook test-real-time promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook test-upgrade model lint lint-js generate
 
 build:
 	go build -o bin/escrowd ./cmd/escrowd
@@ -18,6 +18,14 @@ test-long: test-simulated test-real-time
 # These use every core, which would delay the timers of the other packages' tests.
 test-simulated:
 	$(LONG_TEST) $(SIMULATED_PACKAGES)
+
+# Go caches these results, which leaves a later `make test` only the packages that mostly wait.
+test-simulated-samples:
+	go test $(SIMULATED_PACKAGES)
+
+# Together these take less time than test-real-time, whose last package runs alone for two minutes.
+test-after-runbook: test-runbook
+	$(MAKE) test
 
 test-real-time:
 	$(LONG_TEST) $$(go list ./... | grep -vxF "$$(go list $(SIMULATED_PACKAGES))")

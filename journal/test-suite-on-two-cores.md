@@ -24,4 +24,20 @@ Each run had an empty build cache, and two cores that other processes also used.
 The simulator's tests needed tens of gigabytes, which had been blamed on large clusters that run in parallel. But a test of 36 small scenarios
 used 5.9 GB on two threads. A finished subtest still references its cleanup function, and that held the scenario, so it now drops the simulator.
 
-CI runs the linters, the models, the failpoints and the simulated packages concurrently. Tests in real time run afterwards, one target at a time.
+CI runs the linters, the models, the failpoints and the simulated packages concurrently. Tests in real time run afterwards.
+
+## Shorter and steadier
+
+CI took 1,200 to 1,300 s on 32 cores.
+
+| Change | Expected gain |
+| --- | --- |
+| `go test ./...` had a stage of its own. Its simulated packages now run in the first stage, and Go caches their results. The rest runs after the runbook's tests, while only `cli` is still waiting | About 90 s |
+| Four simulator tests ran before the parallel ones started, mostly on one core | Up to 90 s |
+
+The balancers' tests, at 182 s, keep the machine to themselves: on busy cores, three of their five load cases failed.
+
+The long tests of the other real-time packages passed on four busy cores. But when twelve copies of the transport's tests shared one, 14 failed. Thirteen of those, and their neighbours, now run on a fake clock with connections in memory, under the same limits or tighter ones.
+The one that needs a kernel's packet filter keeps its 2 s. Bubbles of `synctest` run on one thread there, because timers that fire concurrently in one [crash the race detector](https://go.dev/issue/78156).
+
+Property tests now have a fixed seed. Those of 21 packages, all but the proxy, also passed 5,000 random cases each.

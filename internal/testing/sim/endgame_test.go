@@ -39,6 +39,7 @@ func BenchmarkEndgame(b *testing.B) {
 // Units that circulate between brokers can be neither sold nor counted as gone, which delays refusals.
 func TestLastUnitsDoNotCirculateBetweenSites(t *testing.T) {
 	longtest.SkipByDefault(t)
+	t.Parallel()
 	const seedCount, limit = 40, 500 * time.Millisecond
 	var longWaits []time.Duration
 	for seed := range uint64(seedCount) {

@@ -16,6 +16,7 @@ const healthyPool = "healthy"
 // The expiries write 25 MB while slow disks keep the pipeline of batches full.
 func TestMassExpiryOnSlowDisksCommits(t *testing.T) {
 	longtest.SkipByDefault(t)
+	t.Parallel()
 	const holdCount, groupSize = 30000, 2000
 	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 10_000_000)
 	home, padding := topology.MakeShardID(0, 0), strings.Repeat("x", 240)

@@ -25,6 +25,7 @@ type storedResponse struct {
 // load. They hold grants, holds, refusals, confirms, releases, cancels and adjustments, and 200 free units of showPool.
 // That of format 5 also has expiries and saved refusals.
 func TestLoadedDirectoriesReplayEveryResponse(t *testing.T) {
+	t.Parallel()
 	for _, format := range []int{1, 2, 3, 5} {
 		t.Run(fmt.Sprint("format=", format), func(t *testing.T) {
 			runSeeds(t, 8, func(t *testing.T, seed uint64) { upgradeAndReplay(t, format, seed) })

@@ -12,6 +12,7 @@ import (
 )
 
 func TestOrderSeeds(t *testing.T) {
+	t.Parallel()
 	for _, variant := range []Variant{orderVariant, orderLossVariant} {
 		t.Run(variant.Name, func(t *testing.T) {
 			longtest.SkipByDefault(t)
