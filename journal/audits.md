@@ -44,7 +44,7 @@ between sites. Three alternating runs, each of which passed the checks.
 Of those 3.1 s, 2.7 are 18 round trips of 150 ms in sequence: four pages of names and 14 of audits. Pages are not pipelined,
 because that wait limits the rate at which an audit competes with sales.
 
-On separate machines ([the setups](../docs/performance.md)), with one run per figure:
+On separate machines ([the setups](earlier-measurements.md#figures-of-57ca07e)), with one run per figure:
 
 | Audit | One pool per request | Through the sites |
 | --- | --- | --- |

@@ -24,7 +24,7 @@ grant has no new step. In three alternating runs of `onsale-15` before and after
 
 ## Costs
 
-[performance.md](../docs/performance.md#carts) has the runs of `carts-15`: 6 to 9% more CPU per response than single holds. Their waits followed
+[Another page](earlier-measurements.md#carts) has the runs of `carts-15`: 6 to 9% more CPU per response than single holds. Their waits followed
 the host's noise. The p99s in order were 10.0, 51.2 and 18.3 ms for single holds, and 167, 12.8 and 8.3 for carts, with the Go client. In the
 run of 167 the generator itself lagged by 86 ms. A repeat on a quieter host gave 6.85, 5.41 and 5.31 ms for single holds, and 6.40, 7.04 and 11.5 for carts:
 1.3 times in the median. In the last run the virtual CPUs waited 7.4 s for the host, against 0.3 to 2.3 s in the others. Scanning a cart's response without reflection took the client from 2.7 to 1.3 µs.

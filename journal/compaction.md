@@ -84,7 +84,7 @@ on slow disks, and releases that match requests in one iteration. It now misses 
 
 ## Results
 
-[docs/performance.md](../docs/performance.md#event-feed-and-compaction) has the current figures. Each change by itself:
+[Another page](earlier-measurements.md#event-feed-and-compaction) has the figures. Each change by itself:
 
 | Change | Gain |
 | --- | --- |

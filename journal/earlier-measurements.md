@@ -1,8 +1,8 @@
-# Measurements by commit, up to `8ae7aad`
+# Earlier measurements
 
 The performance page had grown into a diary of 11 commits and five setups, in which a reader could not tell which figure
 still held. [docs/performance.md](../docs/performance.md) now has one table per question. This page keeps the runs that it
-dropped, with the targets of their time. "The previous release" is commit `0bc6e99`.
+dropped, with the targets of their time. The first sections reach up to `8ae7aad`, and their "previous release" is commit `0bc6e99`. [The last](#figures-of-57ca07e) was dropped later.
 
 ## The on-sale
 
@@ -160,3 +160,332 @@ A heal is timed from the end of a command that takes 1.4 to 1.8 s to reach every
 2.1 s after that. For about 3 s around the heal, the hot site is saturated, and ordinary grants wait for up to 3.7 s.
 The generator limits its retries after `rights_unreachable` to twice the rate of attempts, and these figures assume such
 a limit. While a site is cut off or down, no show can be proven sold out, so those attempts get `rights_unreachable`.
+
+## Figures of `57ca07e`
+
+These tables left the manual because no later build was measured in the same way, or because it now has newer figures. Those of resales, failover, background work, TLS and stored outcomes, and
+the rows marked †, are older still. `57ca07e` made one synced write per flush instead of two, and had three [optimizations that were not merged](merge-of-the-features.md#omitted).
+Waits are in ms, and "3.6 (3.5–3.8)" is the median and the range of three runs.
+
+| Setup | Servers | Nodes |
+| --- | --- | --- |
+| **Local** | One 32-core AMD EPYC virtual machine with one disk, which also runs the load. An fsync takes 0.3 ms, and an HTTP round trip 0.2 ms | 3 to 15 |
+| **A** | 200 virtual machines of one core | 200 |
+| **B** | 50 virtual machines of four cores, with `GOMAXPROCS=1` | 200 |
+| **C** | The machines of B | 1,000 |
+
+A, B and C have five sites 30 to 150 ms apart, TLS, and replicas on distinct machines. Their load comes from six eight-core machines
+in the hot site and two in each other, with 40 clients per site. Packets pass through a user-space tunnel on the machines' own cores,
+and the machines are noisy: the same run can differ by half within an hour, so compare only runs that alternate.
+[`benchmarks/series.sh`](../docs/benchmarking.md#scripted-trials) repeats these runs.
+
+### The on-sale at `57ca07e`
+
+How long does a buyer wait? An unannounced show draws 40% of the attempts from one site and sells out.
+
+```sh
+escrowd bench workloads/onsale-15.json --plot onsale.svg
+```
+
+| Setup, at `57ca07e` | Attempts/s | Path | Ordinary p99 | Hot show p99 | CPU per response, µs |
+| --- | --- | --- | --- | --- | --- |
+| A | 33,333 | Go client | 19 (13–21) | 25 (18–27) | 843 (824–861) |
+| A | 33,333 | `escrowd proxy` * | 26 | 33 | 576, and 594 in the proxies |
+| A | 33,333 | Plain HTTP, hashed ids | 90 | 287 | 1,089 |
+| A | 66,667 | Plain HTTP, hashed ids | 696 | 1,876 | 723 |
+| A | 333,333 | Go client * | 42 | 131 | 164 |
+| A | 1,000,000 | Go client * | 109 | 135 | 73 |
+| B | 33,333 | Go client | 16 | 17 | 561 |
+
+Rows without a range are one run, of 12 s on A. Those marked * started from 5 shards per site instead of 40. At a million attempts a second, the
+generator's own lag had a p99 of 50. A response writes 8 KB to disk on B, 17 KB on A, and 2 KB at a million a second.
+
+The floor is `benchmarks/pathfloor`, a bare two-of-three durable write on the same machines. With its former goroutine per connection, its p99 is 11 on B. On A it is 15 to 19, 44
+at ten times the rate, and 66 with the extra hop of a hashed id. On one core, [packets are the bottleneck](roofline.md).
+
+### Many nodes and many pools
+
+Does the on-sale stay fast as the cluster and the catalog grow? Each run lasts 20 s, goes through the Go client, and passed every check.
+A *hot* pool is one that reaches 80% of its limit, and a *late* refusal comes 1 s or more after the sell-out. Rows with a range are medians
+of three runs, with the longest attempt of all three. The others are one run.
+
+| Setup and workload, at `57ca07e` | Pools | Ordinary p99 | Hot p99 | Late refusal p99 | Longest attempt | Releases into sold-out pools, p99 | Elections | CPU per response, µs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| B, `onsale-200`, one host in ten stopped for 200 of every 300 ms | 400 | 18 | 18 | 16 | 187 | 100 | 20 | 548 |
+| C, `onsale-200` | 400 | 17 (16–18) | 21 (18–21) | 22 | 399 | 113 | 4 | 970 |
+| B, `sold-out-200` | 400 | | 150 | 32 | 553 | 332 | 0 | 957 |
+| B, `bulk-cancel-200` | 400 | 16 | 24 | 28 | 295 | 326 | 0 | 699 |
+| The same with all cancels within 1 s | 400 | 18 | 23 | 22 | 309 | 442 | 0 | 692 |
+| B, `tiers-200` | 13,200 | 23 | 160 | 168 | 457 | 330 | 0 | 946 |
+| C, `tiers-1000` | 13,200 | 26 (25–26) | 162 (160–162) | 172 | 498 | 330 | 0 | 1,106 |
+| The same with hashed ids | 13,200 | 508 (340–664) | 602 (504–922) | 778 | 8,651 | 1,012 | 52 | 2,168 |
+| The same with `--brokers 12` † | 13,200 | 1,475 | 4,522 | 5,931 | 9,044 | 3,178 | 177 | 2,246 |
+
+The last units of a small pool are often in another site, so the hot p99 with tiers is one inter-site round trip.
+
+Those runs had 200 shards per site. A hashed id then usually reaches a shard without the pool's rights, and the transfers saturate the machines,
+so a new site gets [at most 40 shards](own-ids.md) by default. C does not carry a million attempts a second: the ten hosts of its hot site fall behind.
+
+### Resales
+
+How long do buyers and releases wait in pools that stay sold out? Ten pools sell out on 20 local nodes, and 90% of their orders are released
+and bought again.
+
+```sh
+escrowd bench workloads/resale-churn.json --driver client
+```
+
+| p99 of attempts while seats are left | Refusals | Releases |
+| --- | --- | --- |
+| 59 (57–60) | 43 (41–46) | 238 (232–239) |
+
+### Carts
+
+Does a [cart](../docs/checkout.md) wait longer than a hold on one pool? In `carts-15`, every attempt of the local on-sale is a hold on three pools
+that is extended and confirmed. The other rows remove its `extra_items`. The runs with plain HTTP had a noisy host, so their waits show no difference.
+
+```sh
+escrowd bench workloads/carts-15.json --driver client
+```
+
+| Path, at `57ca07e` | Pools per hold | Grant p99 | CPU per response, µs |
+| --- | --- | --- | --- |
+| Go client | 1 | 5.41 (5.31–6.85) | 433 (430–440) |
+| Go client | 3 | 7.04 (6.40–11.5) | 461 (456–461) |
+| Plain HTTP | 1 | 13.6 (13.1–19.3) | 504 (489–511) |
+| Plain HTTP | 3 | 10.6 (8.2–62.2) | 536 (536–542) |
+
+Carts wait longer when several of their pools are scarce. These are [simulated](carts.md) waits of attempts that have seats:
+
+| Pools | p99 with one pool | p99 with three |
+| --- | --- | --- |
+| 60,000 units each, on 15 or 200 nodes | 5 to 6 | 5 |
+| 200 units each, and the busiest sell out | 67 | 123 |
+| Six sold-out pools whose units keep returning (`cart-churn`) | 212 | 420 to 560 |
+
+In the last row, the slowest cart waits 1.1 s. Releases have a p99 of 0.9 s, against 0.3 s with one pool.
+
+When 4,000 carts of 16 sold-out pools with 255-byte names and ids expire together at one shard, the last is done after 1.73 s (1.70–1.75), locally with
+two sites 80 ms apart. Meanwhile that shard's other grants wait up to 0.2 s, and about 5% get `503`. Much larger bursts exceed the 2 s limit.
+
+### Opening a sale
+
+In `escrowd bench workloads/opening-15.json --driver client`, a show takes 13,333 attempts/s from 1 s before its `opens_at`. On one 32-core
+machine, four runs sold nothing early. The p99 of its first second was 4.7, 5.3, 5.9 and 18.0 ms, beside 3.7, 4.2, 4.4 and 11.9 ms for ordinary
+shows over the same runs.
+
+### Audits
+
+How long does `escrowd pool audit-all` take? Each figure is for 13,200 pools. An audit [spreads its reads](audits.md) to disturb sales less.
+
+| Setup, at `57ca07e` | Idle, s | During sales |
+| --- | --- | --- |
+| B | 5.9 | |
+| C | 9.6 (9.5–9.8) | 10 to 12.5 s. Nonstop audits raised the ordinary p99 from 26 to 30 (28–30), with 271 to 384 elections |
+
+### Faults at `57ca07e`
+
+What does a failure cost? These runs send 33,333 attempts/s through the Go client. Nothing acknowledged was lost.
+
+| Setup and fault, at `57ca07e` | Runs | Result |
+| --- | --- | --- |
+| A, a machine of the hot site is killed | 1 | Ordinary p99 20, and 24 in the worst second; longest wait 200 |
+| B, a machine of the hot site is paused | 1 | Ordinary p99 20, and 25 in the worst second; longest wait 295 |
+| B, a machine is killed during `sold-out-200` | 1 | Longest grant 477; longest release 502 |
+| B, the hot site is cut off for 35 s | 1 | Ordinary p99 23, and 67 in the second of the heal. The last `503` came within 1 s of it. The backlog took 14 s to drain |
+| A, the hot show's broker is paused for 60 s, and another machine loses power † | 3 | Longest waits 0.83, 1.2 and 3.1 s. The last was on a starved machine in another site |
+| A, one link is cut for 10 s † | 3 | No `rights_unreachable` |
+| A, all 40 machines of a site lose power, and restart 7 s later † | 1 | Its buyers waited up to 11 s |
+
+These figures assume that clients limit their retries after `rights_unreachable`, as the generator does, to twice the rate of attempts.
+
+### Overload
+
+What happens beyond capacity? `overload-tiers` with hashed ids offers C 200,000 attempts a second for 10 s, and its callers never give up. In three runs, C decided
+127,000 to 171,000 a second from the third second on. The backlog, which ends with the busiest brokers' pools, took another 8 to 16 s.
+
+`go run ./benchmarks/overload` offers three times the measured capacity, through a stream, to three local nodes on one core.
+
+| Measure, over three runs of 6 s | Result |
+| --- | --- |
+| Goodput of a second, as a share of the capacity | 88 to 121%; at least 90% in 17 of 18 seconds |
+| p99 wait for a `503` | 41 to 115; at most 100 in 17 of 18 seconds |
+
+### A backlog in one Go client
+
+What happens when calls pile up in one process? [`benchmarks/backlog`](../benchmarks/backlog/main.go) runs against six local nodes.
+`overload` offers twice the capacity for 12 s, with deadlines of 2 s, from eight cores to nodes on one. `cut` leaves 400,000 calls
+waiting across a cut, in a client with four cores.
+
+| Measure | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Overload: arrivals, thousands/s | 358 | 294 | 339 |
+| Goodput of the lowest second, and the mean, as a share of the capacity | 59%, 84% | 76%, 99% | 88%, 112% |
+| Cut: local p99 before it | 3.3 | 3.7 | 2.8 |
+| In the second after the last arrival | 275 | 2.4 | 2.8 |
+| In the next 5 s | 3.8 | 2.5 | 2.8 |
+| During a forced garbage collection; the same with 400,000 goroutines that only sleep | 18; 17 | 19; 16 | 19; 17 |
+| In the first second after the heal | 11 | 13 | 12 |
+| Results in that second | 7,783 | 7,146 | 7,478 |
+
+The limit is Go's garbage collector, which [scans each waiting caller's stack](client-backlog.md#sustained-overload).
+A process that lacks the CPU to start its calls on time completes almost none.
+
+### Throughput against peers
+
+How many decisions a second does one machine make? The local machine runs all three copies of escrowd, PostgreSQL 18.6 or Valkey 9.1.0.
+**TigerBeetle was not run**, because no binary was available. [benchmarks/peers](../benchmarks/peers/README.md) describes each
+system's configuration and the checks. Loops are closed, and CPU is per decision, over all replicas.
+
+```sh
+benchmarks/peers/run.sh -i single batched -- -duration 3s
+```
+
+| Load, at `57ca07e` | System | Thousands/s | p50, ms | p99, ms | CPU, µs |
+| --- | --- | --- | --- | --- | --- |
+| 256 callers, one request each | **escrowd**, Go client | 93.3 (84.6–94.3) | 2.6 | 5.5 | 28 |
+| | PostgreSQL | 38.6 (19.5–39.2) | 5.5 | 16.2 | 274 |
+| | Valkey | 30.3 (23.4–32.5) | 7.8 | 17.0 | 141 |
+| 16 callers, batches of 768 | **escrowd**, ids of the node's shard | 619 (474–667) | 19.3 | 35.8 | 7.2 |
+| 256 callers, batches of 16 | PostgreSQL | 61.6 (48.8–76.3) | 62.9 | 143 | 153 |
+| | Valkey | 69.1 (60.8–83.9) | 54.6 | 99.8 | 22 |
+
+That is 2.4 times the best peer for single requests, and 9.0 times for batches. The latency of a commit limits the first, and each node's event loop the second.
+
+What do a hot pool and replication cost? Run `benchmarks/peers/run.sh hot copies -- -duration 2s`.
+
+| escrowd, thousands/s | 256 callers | Batches |
+| --- | --- | --- |
+| 400 equally busy pools | 86.8 (83.9–90.6) | 584 (579–601) |
+| One pool | 94.7 (94.7–94.8) | 707 (695–729) |
+| `replicas = 3` | 93.0 (91.8–93.8) | 619 (617–646) |
+| `replicas = 1` | 144 (134–144) | 977 (962–1,036) |
+
+What does a database in one region cost the others? `benchmarks/peers/run.sh -r 1 regions` is one open-loop run of the purchases
+of `onsale-15`, with the peer in site 0, which is cut off for 5 s.
+
+| System | p50 at sites 0 to 4, ms | p99 at sites 1 to 4, ms | Their demand sold during the cut |
+| --- | --- | --- | --- |
+| escrowd | 2.0, 1.7, 1.7, 1.7, 1.7 | 4.1 | 98.4% |
+| PostgreSQL | 2.6, 32, 82, 112, 152 | 154 | 0% |
+| Valkey | 3.5, 34, 84, 114, 154 | 155 | 0% |
+
+### Size and idle cost
+
+What do stored outcomes cost? Three local nodes run `benchmarks/peers/run.sh -s escrowd stored -- -duration 3s`.
+
+| Measure | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Batches on an empty store, thousands/s | 574 | 628 | 644 |
+| With 50 million outcomes | 560 (98%) | 490 (78%) | 536 (83%) |
+| Whole resident set per outcome and replica, bytes | 15.7 | 15.7 | 15.7 |
+| From starting all nodes after SIGKILL to replayed answers, s | 4.3 | 4.2 | 4.3 |
+
+The restart reads the outcomes from the page cache. After a reboot it is limited by the disk: each node
+reads about 100 bytes per outcome, and three nodes on one disk took 12 s that way.
+
+### Failover with large state
+
+Does a failover slow down as the state grows? Three local nodes take 2,000 grants a second through the Go client. One is killed and restarted
+8 s later, first with its disk and then with an empty one. Each has `GOMAXPROCS=2`, under heavy other load. No call failed.
+
+```sh
+go build -o build/escrowd ./cmd/escrowd
+GOMAXPROCS=2 go run ./benchmarks/state -pools 500000 failover
+GOMAXPROCS=2 go run ./benchmarks/state -holds 5000000 failover
+```
+
+| Three runs | 500,000 pools | 5 million holds | Elections |
+| --- | --- | --- | --- |
+| Longest wait after a kill, ms | 345–446 | 362–420 | One |
+| During the restart, the catch-up and the return of leadership, ms | 97–120 | 179–227 | One, for the return |
+| The same with an empty disk, ms | 106–155 | 135–156 | One per shard |
+| From the restart until the node leads again, s | 12–13 | 24–33 | |
+
+With 100 pools the longest wait after a kill is about 130 ms. A large process takes longer to close its connections, so its
+followers wait for their election timeout.
+A node needs about 170 bytes of live heap for each hold of the shards that it replicates.
+
+### Background work
+
+Do exports, lists and expiries delay buyers? Each task runs during the local on-sale. The control is the same on-sale just before,
+without the tasks. Waits are those of ordinary shows, in the three of five runs during which the host withheld little CPU time.
+
+```sh
+go build -o build/escrowd ./cmd/escrowd && go run ./benchmarks/background
+```
+
+| Task | Duration, s | Worst p99 of one second, ms | Control, ms |
+| --- | --- | --- | --- |
+| Export 60,000 seats | 2.7 | 4.5, 4.0, 4.3 | 5.0, 4.5, 3.3 |
+| List 20,000 pools | 1.1 | 6.2, 11.5, 7.0 | 3.2, 5.0, 3.1 |
+| Expire 100,000 holds at once | 0.8 | 12.0, 13.2, 6.8 | 3.8, 3.8, 3.1 |
+| p99 of the whole 20 s, with all three tasks | | 4.4, 4.7, 4.0 | 3.6, 3.7, 3.3 |
+
+### Event feed and compaction
+
+```sh
+go build -o build/escrowd ./cmd/escrowd
+go run ./benchmarks/retention -attempts 4000000 lag
+go run ./benchmarks/retention -attempts 2500000 onsale
+go run ./benchmarks/retention -attempts 1000000 -rounds 20 rounds
+```
+
+On Local, with 15 nodes on its one disk, in three runs each:
+
+| | Runs | Control |
+| --- | --- | --- |
+| Grants per second, with one [consumer](../docs/events.md) per site, thousands | 295, 333, 333 | |
+| Longest delay of an event in the site with 40% of them, s | 1.13, 0.26, 0.36 | |
+| The on-sale's ordinary p99 beside consumers, ms | 4.2, 4.1, 3.8 | 4.6, 4.2, 3.7 |
+| The same while every node [compacts](../docs/storage.md), ms | 7.8, 5.4, 5.9 | 5.0, 8.8, 5.8 |
+
+The host withheld much CPU time in the first run of the first two rows, and in the last row.
+
+`rounds` creates, sells out and deletes a pool on three nodes, under heavy other load. Each round also leaves 1,000 grants in a pool that stays.
+The figures are per node, and predate the [digests](../docs/storage.md#what-deletion-frees) that a deletion now leaves:
+
+| | Round 1, sold out | Deleted | Round 20, sold out | Deleted |
+| --- | --- | --- | --- | --- |
+| Time since the `DELETE`, s | | 1.1 | | 3.0 |
+| Record logs, MB | 80.1 | 0.1 | 83.4 | 2.4 |
+| Whole data directory, MB | 131 | 51 | 136 | 55 |
+| Index, MB | 13.3 | 0.1 | 13.6 | 0.4 |
+| Resident memory, before the heap is returned up to 20 s later, MB | 87 | 82 | 100 | 85 |
+| Restart, s | | 0.3 | | 0.2 |
+
+With `-attempts 20000000 -idle 59s`, three rounds each freed over 96% of a 1.6 GB data directory within a minute. Resident memory fell from 380–389 to 51–55 MB,
+which is 91% of its excess over a new node's 20 MB. About 30 MB of buffers and runtime state stay whatever the pool's size, so a smaller pool frees a smaller share.
+
+### Growth
+
+A site of three one-CPU nodes was [doubled](../docs/deployment.md#add-shards) under a saturating load from four running Go clients. No grant failed.
+All processes shared one AMD EPYC virtual machine with 32 CPUs, and its storage.
+
+| Thousands of grants/s, on tmpfs | Three runs | Ratio |
+| --- | --- | --- |
+| 3 shards | 554, 550, 557 | |
+| Doubled to 6 | 774, 804, 955 | 1.40, 1.46, 1.71 |
+| Control: two independent sites of 3 shards at once | 538, 1,003, 983 | 0.97, 1.82, 1.76 |
+
+The control is this machine's limit. The host withheld half the CPU time in its first run. Growth has not been measured on separate machines.
+
+```sh
+go build -o bin/ ./cmd/escrowd ./benchmarks/growth
+run_growth() { TMPDIR=/dev/shm GOGC=400 taskset -c 12-31 bin/growth -duration 8s -workers 16384 "$@"; }
+run_growth
+run_growth -control & run_growth -control -base-port 7600 -first-cpu 6; wait
+```
+
+On loopback, an [added site](../docs/deployment.md#add-a-site) makes its first sale 3.5 s after `site add`, of which 2 s is the procedure's wait for reloads.
+
+### TLS
+
+What do TLS and tokens cost? `benchmarks/tls.sh build/escrowd` sends 10,000 plain HTTP grants a second to three local nodes.
+The host withheld CPU time during parts of runs 1 and 2.
+
+| Run | Plaintext p50, p99, ms | TLS p50, p99, ms | Plaintext CPU per answer, µs | TLS |
+| --- | --- | --- | --- | --- |
+| 1 | 2.5, 6.8 | 10.9, 573 | 387 | 397 |
+| 2 | 2.2, 4.7 | 2.5, 5.4 | 397 | 419 |
+| 3 | 2.0, 3.9 | 2.1, 4.4 | 387 | 402 |

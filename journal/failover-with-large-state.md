@@ -62,7 +62,7 @@ pools took 5 to 13 s at `0bc6e99`, and 32 s with lazy decoding. Pages now share 
 
 ## Result
 
-[docs/performance.md](../docs/performance.md#failover-with-large-state) has the figures. `TestLoopIterationsDoNotGrowWithStoredState`
+[Another page](earlier-measurements.md#failover-with-large-state) has the figures. `TestLoopIterationsDoNotGrowWithStoredState`
 counts the bytes that one iteration allocates with 5,000 pools and 30,000 holds: 10 to 13 MB before, and under 0.4 MB after.
 
 The row table and lazy loading alone, in alternating runs, as median (minimum–maximum):

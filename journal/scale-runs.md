@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-[docs/performance.md](../docs/performance.md) has the current figures and the hardware. This
+[Another page](earlier-measurements.md#figures-of-57ca07e) has later figures and the hardware. This
 page has the runs that went wrong up to commit `8ae7aad`, and [scale-steps.md](scale-steps.md) the later ones. A figure is from one run unless it says otherwise, and other commits landed
 between some pairs, so small differences mean nothing.
 

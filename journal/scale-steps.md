@@ -3,7 +3,7 @@
 Commit `8ae7aad` stopped selling within 7 s on `tiers-1000`. Three changes followed: a budget on probes (step 1), ids that go to a pool's
 rights, with 40 brokers per site (step 2), and count reports in place of the market and the per-shard floors (step 3).
 
-Each row is one 20 s run through the Go client, and all ran on the same machines within 16 minutes. [docs/performance.md](../docs/performance.md)
+Each row is one 20 s run through the Go client, and all ran on the same machines within 16 minutes. [Another page](earlier-measurements.md#figures-of-57ca07e)
 describes setups B and C. Waits are in ms, and costs are per response. "Steps 1, 2" is commit `c4c93b2`, and "1 to 3" is `286410d`, each with the first
 version of the probe budget and without a limit on yields. Steps 1 and 2 were not run separately. Every run with adaptive ids passed all checks,
 the closing audit included. Differences under about a third can be noise.
@@ -37,7 +37,7 @@ On other machines of the same kind, commit `8ae7aad` had an ordinary p99 of 15 t
 
 ## The finished steps
 
-These runs shared one set of machines for 35 minutes, and [docs/performance.md](../docs/performance.md) has their table. The first run of `onsale-200` and
+These runs shared one set of machines for 35 minutes, and [another page](earlier-measurements.md#many-nodes-and-many-pools) has their table. The first run of `onsale-200` and
 `tiers-200` on B, and those with 12 brokers, are from `e1b6a2b`. The other runs with adaptive ids also had the recall budget described below, which acts only
 when a broker is unreachable. The table's run with hashed ids is from `8ea94d1`.
 
