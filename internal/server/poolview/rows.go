@@ -79,7 +79,7 @@ func (rows *rowSet) addChanges(page *protocol.ChangePage) {
 	if next.NextIndex == 0 {
 		next.BaseVersion, next.Version = next.Version, rows.version
 	}
-	page.Rows = make([]byte, 0, min(min(rows.version-next.BaseVersion, uint64(rows.rowCount))*usualRowSize, maxPageBytes))
+	page.Rows = make([]byte, 0, min(min(rows.version-next.BaseVersion, uint64(rows.rowCount))*usualRowSize, maxPageBytes*65/64)) // The last row exceeds the limit.
 	for index := int(next.NextIndex); index < rows.rowCount; index++ {
 		chunk := rows.chunks[index/rowsPerChunk]
 		if chunk.version <= next.BaseVersion {
