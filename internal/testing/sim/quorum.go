@@ -99,7 +99,8 @@ func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 		canConfirm := func(node *node) bool { return node.isReachableFrom(voters[0]) && node.canHaveCurrentRecord(id) }
 		others := slices.DeleteFunc(simulator.listUndrainedNodes(id.GetSiteIndex()), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
 		drainedCount := simulator.countNodes(voters, func(node *node) bool { return simulator.cluster.GetNode(node.id).Drained })
-		if 2*drainedCount > len(voters) && len(others) > 0 && 2*simulator.countNodes(others, (*node).isAvailable) <= len(others) {
+		witnesses := simulator.listLocalWitnesses(id, voters)
+		if 2*drainedCount > len(voters) && len(witnesses) > 0 && 2*simulator.countNodes(witnesses, (*node).isAvailable) <= len(witnesses) {
 			return true // The nodes that are down may have replaced these voters.
 		}
 		if len(sites) == 1 {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,6 +40,26 @@ func TestDrainsBesideAnIdleLeaderPermitNoStall(t *testing.T) {
 	scenario.startNodes(initialVoters)
 	scenario.require(scenario.canConfirmDisks(0), "canConfirmDisks=false, expected true")
 	scenario.WaitForCommits("the new witnesses have had reports", 0)
+}
+
+// Shard 0 has the witnesses 3 to 9. Nodes 10 to 13 are none, so their state neither permits nor forbids the stall.
+func TestDrainedVotersWaitOnlyForWitnesses(t *testing.T) {
+	t.Parallel()
+	for _, stoppedNodes := range [][]topology.NodeID{{3, 4, 5, 6}, {3, 4, 10, 11, 12, 13}} {
+		scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 9000)
+		for range 11 {
+			scenario.AddSpare(0)
+		}
+		scenario.grantAndWaitForReports()
+		scenario.stopAndBackUp((*Simulator).Crash, slices.Concat(initialVoters, stoppedNodes))
+		scenario.Drain(0)
+		scenario.Drain(1)
+		scenario.startNodes(initialVoters)
+		expected, canConfirm := len(stoppedNodes) > 4, scenario.canConfirmDisks(0)
+		scenario.RunFor(progressDelay)
+		scenario.require(canConfirm == expected && scenario.hasLeadership(0) == expected, "stoppedNodes=%v has canConfirmDisks=%t hasLeadership=%t, expected both %t",
+			stoppedNodes, canConfirm, scenario.hasLeadership(0), expected)
+	}
 }
 
 func (scenario *scenario) grantAndWaitForReports() {
