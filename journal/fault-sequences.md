@@ -59,3 +59,11 @@ All 7,077 sequences of depth 2, and 8,000 random ones of depths 5 and 6, found n
 **The known stall.** Two restored directories catch up with shard 1 before shard 0 halts on them. After a restart, that halt holds shard 1 back. The remedy then returns two directories that are behind their watermarks,
 and the first cannot catch up before the second returns. The removed directories may have committed without the third voter, so serving could lose data.
 The release before these changes stalls too. `TestKnownBugRemedyAfterARestartLeavesTwoOldDisks` is expected to fail.
+
+## A lagging disk in the remedy
+
+In `isolate-2,restore-1,RESTORE-SITE`, node 2's latest directory returns before the most recent one, and halts. That marked it as old, beside node 1, so the shard refused even a vouch.
+
+The first idea was that a halt should not mark a disk that matches its watermark. But the wrong directories have told it of a later run by then, exactly as they would a former machine, and only the mark
+keeps two such disks from electing a lagging log. So the mark stays, but as "may be old", which permits a vouch: where a watermark exists, the start has already marked each disk that is behind it.
+After a reboot nothing tells the lagging disk from a backup, and `TestKnownBugRemedyMarksALaggingDiskBesideAnOldOne` keeps that case.

@@ -133,7 +133,11 @@ func (r *replica) markHaltedDirectory() {
 	if !failpoint.IsEnabled("halted_witness_confirms") {
 		r.manager.markRecordsOutdated()
 	}
-	r.distrustDisk(r.selectMark(r.getEvidence().GetPoint()))
+	mark := r.selectMark(r.getEvidence().GetPoint())
+	if mark == recovery.MarkOld && r.recovery.Conflict == nil && r.manager.loadWatermark(r.shard).Member == r.id {
+		mark = recovery.MarkSuspected // The start has marked a disk that is behind this watermark. Any other may only lag.
+	}
+	r.distrustDisk(mark)
 	for _, other := range r.manager.replicas {
 		if r.recovery.Conflict == nil && other.recovery.FindHaltedNeighbor() != nil {
 			other.distrustDisk(recovery.MarkSuspected)

@@ -249,11 +249,17 @@ func TestKnownBugRemedyAfterARestartLeavesTwoOldDisks(t *testing.T) {
 	})
 }
 
-// Node 1 was old before the disaster, and node 2 lagged. Its latest directory returns before that of node 0, halts, and so is marked too.
+// Node 1 was old before the disaster, and node 2 lagged. Its latest directory returns before that of node 0, and halts.
+func TestRemedyAcceptsAVouchForALaggingDiskWithAWatermark(t *testing.T) {
+	t.Parallel()
+	checkDetectedDisaster(t, "3,3,3", "isolate-2,restore-1,RESTORE-SITE")
+}
+
+// Without its watermark, node 2 cannot tell its directory from a backup.
 func TestKnownBugRemedyMarksALaggingDiskBesideAnOldOne(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "the disk of s0-2 is old", func(t *testing.T) {
-		checkDetectedDisaster(t, "3,3,3", "isolate-2,restore-1,RESTORE-SITE")
+		checkDetectedDisaster(t, "3,3", "isolate-2,restore-1,REBOOT-AND-RESTORE-SITE", 2, 1, 0)
 	})
 }
 

@@ -199,9 +199,9 @@ func TestSequenceWithAPromotedSpareLosesNothing(t *testing.T) {
 	checkDetectedDisaster(t, "9", "add-spare,back-up-and-idle,drain-0,wait,REBOOT-INITIAL-NODES-AND-RESTORE-SITE")
 }
 
-func checkDetectedDisaster(t *testing.T, layout, sequence string) {
+func checkDetectedDisaster(t *testing.T, layout, sequence string, returnOrder ...int) {
 	t.Helper()
-	if run, result := parseLayout(t, layout).runSequence(parseSequence(t, sequence), nil); result != verdictRemedied {
+	if run, result := parseLayout(t, layout).runSequence(parseSequence(t, sequence), nil, returnOrder...); result != verdictRemedied {
 		t.Errorf("verdict=%q err=%v, expected verdict=%q", result, run.err, verdictRemedied)
 	}
 }
