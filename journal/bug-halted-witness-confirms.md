@@ -30,5 +30,4 @@ A halted site also confirms no intact one, so `TestOldDirectoryThatReturnsLastCo
 and confirmed another site for as long as they waited. On real processes an acknowledged grant read `404`. Such a node now responds "no record" (`TestQuorumThatLacksACommitConfirmsNoOtherSite`).
 All 4,671 sequences of depth 2 on `4`, `3,3`, `9` and `3,3,3` pass with the oracle unchanged. `TestOldDirectoryThatReturnsLastConfirmsNoOtherSite` now vouches only if the other site has halted.
 
-If the third voter returns on its latest disk, the two catch up without a halt, and their old records count again (`TestKnownBugRestoredWitnessesConfirmAfterTheyHaveCaughtUp`). A loss then takes restores in two sites,
-and that this voter and every other current witness are unreachable. A durable mark for that case would be a new kind of detection, so the guarantees state it instead.
+If the third voter returns on its latest disk, the two catch up without a halt, and their old records counted again, until [a later fix](bug-restored-witnesses-caught-up.md).

@@ -152,6 +152,8 @@ var failpoints = []entry{
 	{"halt_on_later_evidence", "replication/shard", "TestCommitAfterTheResponsesHaltsNoShard"},
 	{"rows_without_digest", "testing/sim", "TestForkHaltsIfTheLostHistoryOnlyChangedRows"},
 	{"vouched_run_not_witnessed", "testing/sim", "TestWitnessesRevealAMoveThatIsRevertedAfterAVouch"},
+	{"quorum_behind_commit_confirms", "testing/sim", "TestRestoredWitnessesConfirmNothingAfterTheyHaveCaughtUp"},
+	{"follower_without_entries_confirms", "testing/sim", "TestWitnessesThatLackAcknowledgedEntriesConfirmNothing"},
 	{"timeout_confirms_watermarks", "testing/sim", "TestMoveRevertedDuringACutSellsNothing"},
 	{"local_witnesses_without_records", "testing/sim", "TestOneSiteOnOldDisksWithAWipedWitnessSellsNothing"},
 	{"outdated_record_counted", "testing/sim", "TestUndrainedWitnessesConfirmNothingWhileTheirSuccessorsAreDown"},

@@ -31,6 +31,8 @@ func (s *State) Decide() Outcome {
 	case s.Phase > PhaseCatchingUp || s.IsComplete || !s.Newest.HasMember(s.ID):
 	case len(s.ListUnresponsiveVoters()) == 0 && slices.ContainsFunc(s.ListPolledVoters(), s.hasNewRun):
 		return OutcomePollAgain
+	case s.IsInQuorumBehind(s.Committed.Position) && !s.IsInQuorumBehind(s.PriorCommit):
+		return OutcomePollAgain // The commit may be later than the responses.
 	case s.isPollComplete():
 		return OutcomeComplete
 	case len(s.ListUnresponsiveVoters()) == 0 || s.HasPolledQuorum(s.HasProof) || (!s.IsHalted() && slices.ContainsFunc(s.ListPolledVoters(), s.isHaltedResponder)):

@@ -61,8 +61,14 @@ func (s *State) IsHaltPending() bool {
 	return s.Phase == PhasePolling && s.IsMarkedOld() && s.LacksCommittedLog(s.FindLongestLog(s.HasResponded))
 }
 
-// IsQuorumBehindEvidence reports whether a quorum of unmarked logs lacks a commit. One of their disks is then old, and only
-// an unresponsive voter delays the halt.
-func (s *State) IsQuorumBehindEvidence() bool {
-	return s.Phase == PhasePolling && s.LacksCommittedLog(s.FindLongestLog(s.HasResponded)) && s.HasPolledQuorum(s.HasLog)
+// IsInQuorumBehind reports whether this unproven log and those of other recovering voters are an unmarked quorum that lacks
+// committed. If that is older than their responses, one of their disks has lost it.
+func (s *State) IsInQuorumBehind(committed group.Position) bool {
+	isBehind := func(id group.MemberID) bool {
+		if id == s.ID {
+			return s.HasLog(id) && !s.Replica.GetLast().Reaches(committed)
+		}
+		return s.HasLog(id) && !s.isActiveResponder(id) && !s.Responses[id].Last.Reaches(committed)
+	}
+	return s.Phase == PhasePolling && !s.IsProven && isBehind(s.ID) && s.HasPolledQuorum(isBehind) && !failpoint.IsEnabled("quorum_behind_commit_confirms")
 }

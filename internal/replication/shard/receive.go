@@ -130,6 +130,9 @@ func (r *replica) admitHeartbeat(message *raftMessage) bool {
 		// A leader never lowers a follower's match index, but a new term resets it.
 		failpoint.Count("acknowledged_entries_missing")
 		r.logger.Warn("acknowledged entries are missing from this disk", "acknowledged", committed.Index, "last", r.raft.GetLast().Index)
+		if r.recovery.GetMark() == 0 && !failpoint.IsEnabled("follower_without_entries_confirms") { // Whatever set a mark has checked the records.
+			r.manager.markRecordsOutdated()
+		}
 		if !failpoint.IsEnabled("lost_entries_keep_term") {
 			r.raft.AdoptTerm(message.Term+1, 0)
 		}

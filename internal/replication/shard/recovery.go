@@ -41,6 +41,9 @@ func (r *replica) beginRecovery() {
 // is unreachable if its only holder has lost an unacknowledged suffix since.
 func (r *replica) completePollRound() {
 	r.restartSupersededRun()
+	if r.recovery.IsInQuorumBehind(r.recovery.PriorCommit) {
+		r.manager.markRecordsOutdated()
+	}
 	r.completeVouch()
 	switch r.recovery.Decide() {
 	case recovery.OutcomeWait:

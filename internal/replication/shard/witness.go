@@ -94,13 +94,15 @@ func (m *ReplicaManager) updateWitnessRecord(shard topology.ShardID, known recov
 // markRecordsOutdated follows evidence that the disk is damaged, a copy or old, so that the node may have had later
 // records than those which it has loaded.
 func (m *ReplicaManager) markRecordsOutdated() {
+	var changed []witnessRecord
 	for index := range m.witness.records {
-		if record := &m.witness.records[index]; record.savedAt == 0 {
+		if record := &m.witness.records[index]; record.savedAt == 0 && !record.IsOutdated {
 			record.IsOutdated = true
+			changed = append(changed, *record)
 			delete(m.witness.successors, record.Shard) // The successor would confirm with it.
 		}
 	}
-	m.saveWitnessRecords(m.witness.records)
+	m.saveWitnessRecords(changed)
 	m.witness.outdatedOffset = m.witness.writtenOffset
 }
 
@@ -140,7 +142,7 @@ func (m *ReplicaManager) serveWitnessRequest(from topology.NodeID, shard topolog
 	hasRecord := known.Committed.Index > 0 && (!record.IsOutdated || failpoint.IsEnabled("outdated_record_counted"))
 	if hasRecord && record.savedAt == 0 { // The record is as old as the node's replicas.
 		hasRecord = !slices.ContainsFunc(m.replicas, func(r *replica) bool {
-			return r.recovery.IsQuorumBehindEvidence() || shard.GetSiteIndex() == r.shard.GetSiteIndex() && r.recovery.IsHaltPending()
+			return shard.GetSiteIndex() == r.shard.GetSiteIndex() && r.recovery.IsHaltPending()
 		})
 	}
 	if !isReport && !failpoint.IsEnabled("watermark_needs_record") { // An emptied or restored directory may have no record to extend.

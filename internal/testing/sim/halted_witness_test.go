@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // twoRestoredSites has sites 0 and 1 powered off on old volumes. Only site 2 knows of their later grants.
@@ -124,18 +123,72 @@ func TestHaltWithdrawsAConfirmation(t *testing.T) {
 	sites.requireNoLoss(0, sites.grant)
 }
 
-// Site 1 never halts, because its third voter has its latest disk. The other two catch up, and keep their old records.
-func TestKnownBugRestoredWitnessesConfirmAfterTheyHaveCaughtUp(t *testing.T) {
+// Site 1 never halts, because its third voter has its latest disk. The other two catch up.
+func TestRestoredWitnessesConfirmNothingAfterTheyHaveCaughtUp(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, lossSymptom, func(t *testing.T) {
-		sites := restoreTwoSites(t, 3, 3, 3)
-		sites.latestRestores[2]()
-		sites.startNodes(sites.witnesses)
-		sites.RunFor(3 * time.Second)
-		sites.Crash(sites.witnesses[2])
-		sites.Partition(sites.ListSiteNodes(2))
-		sites.startNodes(initialVoters)
-		sites.requireNoLoss(0, sites.grant)
+	sites := restoreTwoSites(t, 3, 3, 3)
+	sites.latestRestores[2]()
+	sites.startNodes(sites.witnesses)
+	sites.RunFor(3 * time.Second)
+	sites.Crash(sites.witnesses[2])
+	sites.Partition(sites.ListSiteNodes(2))
+	sites.startNodes(initialVoters)
+	sites.requireNoLoss(0, sites.grant)
+}
+
+// restoreWitnessesOneAtATime powers site 0 off after a grant. Only the leaders of site 1 know of the entries that its two
+// restored nodes have lost, and its third node then fails.
+func restoreWitnessesOneAtATime(t *testing.T) (scenario *scenario, restoreVoters func(), grant *Call) {
+	scenario = newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 900)
+	scenario.RunFor(3 * time.Second)
+	witnesses, restoreVoters := scenario.ListSiteNodes(1), scenario.BackUpDisks(initialVoters)
+	restores := []func(){scenario.BackUpDisk(witnesses[0]), scenario.BackUpDisk(witnesses[1])}
+	grant = scenario.grantAtShard(0, 5)
+	for _, id := range scenario.listSiteShards(1) {
+		scenario.grantAtShard(id, 5)
+	}
+	scenario.RunFor(witnessDelay)
+	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+	for index, restoreWitness := range restores {
+		scenario.Crash(witnesses[index])
+		restoreWitness()
+		scenario.Start(witnesses[index])
+		scenario.RunFor(3 * time.Second)
+	}
+	scenario.Crash(witnesses[2])
+	return scenario, restoreVoters, grant
+}
+
+func TestWitnessesThatLackAcknowledgedEntriesConfirmNothing(t *testing.T) {
+	t.Parallel()
+	scenario, restoreVoters, grant := restoreWitnessesOneAtATime(t)
+	restoreVoters()
+	scenario.startNodes(initialVoters)
+	scenario.requireNoLoss(0, grant)
+}
+
+// The running nodes cannot tell this from the previous test.
+func TestIntactVotersBesideRestoredWitnessesNeedAVouch(t *testing.T) {
+	t.Parallel()
+	scenario, _, _ := restoreWitnessesOneAtATime(t)
+	scenario.startNodes(initialVoters)
+	scenario.RunFor(progressDelay)
+	scenario.require(!scenario.hasLeadership(0) && !scenario.canConfirmDisks(0), "hasLeadership=%t canConfirmDisks=%t, expected both false",
+		scenario.hasLeadership(0), scenario.canConfirmDisks(0))
+	scenario.vouchForSite(0)
+	scenario.WaitForCommits("an operator has vouched", 0)
+}
+
+// Site 1 commits nothing after its snapshots, so its nodes are as after a power loss at that time.
+func TestAssumptionVolumeRestoreOfIdleWitnesses(t *testing.T) {
+	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
+		nodes := scenario.GetCluster().ListNodes()[:5]
+		restoreOld, grant := scenario.BackUpDisks(nodes), scenario.grantAtShard(0, 5)
+		scenario.RunFor(witnessDelay)
+		scenario.stopAndBackUp((*Simulator).Crash, scenario.GetCluster().ListNodes())
+		restoreOld()
+		scenario.startNodes(nodes)
+		scenario.requireNoLoss(0, grant)
 	})
 }
 
