@@ -9,12 +9,12 @@ func (pool *Pool) IncreaseLimit(id string, claim uint32, units int64) {
 	pool.announcer.AnnounceUnsettled(pool.Account)
 }
 
-// ApplySettlement frees the surplus at the origin, and shares it by the weights of the placement call, if it has any.
+// ApplySettlement frees the surplus at the origin, and shares it like a raise, so that a recovered site has units again.
 func (pool *Pool) ApplySettlement(settlement *protocol.Settlement) {
 	previousFreeUnits := pool.Account.GetFree()
 	pool.Account.Settle(settlement)
 	surplus, weights := pool.Account.GetFree()-previousFreeUnits, pool.Account.GetSale().GetPlacement().SiteWeights
-	if surplus > 0 && len(weights) > 0 {
+	if surplus > 0 {
 		pool.Distribute(surplus, weights)
 		pool.announcer.AnnounceUnsettled(pool.Account)
 	}

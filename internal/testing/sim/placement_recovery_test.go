@@ -27,3 +27,17 @@ func TestSettledSurplusFollowsThePlacement(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveredSiteSellsDuringACutWithoutAPlacement(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 60000)
+	lostSite := (scenario.cluster.GetOrigin(showPool).GetSiteIndex() + 1) % 3
+	scenario.RunFor(placementTimeout)
+	scenario.replaceSite(lostSite)
+	scenario.settleFromHistory()
+	scenario.expectNoMessagesWhileIdle()
+	heal := scenario.Partition(scenario.ListSiteNodes(lostSite))
+	scenario.expectCode(protocol.CodeOK, lostSite, makeGrant(scenario.MakeID(lostSite), 2000))
+	heal()
+	scenario.finish()
+}
