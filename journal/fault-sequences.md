@@ -66,4 +66,7 @@ In `isolate-2,restore-1,RESTORE-SITE`, node 2's latest directory returns before 
 
 The first idea was that a halt should not mark a disk that matches its watermark. But the wrong directories have told it of a later run by then, exactly as they would a former machine, and only the mark
 keeps two such disks from electing a lagging log. So the mark stays, but as "may be old", which permits a vouch: where a watermark exists, the start has already marked each disk that is behind it.
-After a reboot nothing tells the lagging disk from a backup, and `TestKnownBugRemedyMarksALaggingDiskBesideAnOldOne` keeps that case.
+
+1,600 random sequences of depth 4 on four layouts then had six more stalls of that kind, all after a reboot. In three, such as `power-off-2,wipe-0,REBOOT-AND-WIPE-TWO`, the disk halted beside two empty ones.
+Those explain the halt, so it now gets the weaker mark too. In the other three it halted beside restored disks, and nothing tells it from them (`TestKnownBugRemedyMarksALaggingDiskBesideAnOldOne`).
+The weaker mark would end those stalls too, but a vouch in the middle of a remedy would then be accepted for a restored disk. A recovery is slower, and safe.

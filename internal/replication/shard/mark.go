@@ -134,8 +134,8 @@ func (r *replica) markHaltedDirectory() {
 		r.manager.markRecordsOutdated()
 	}
 	mark := r.selectMark(r.getEvidence().GetPoint())
-	if mark == recovery.MarkOld && r.recovery.Conflict == nil && r.manager.loadWatermark(r.shard).Member == r.id {
-		mark = recovery.MarkSuspected // The start has marked a disk that is behind this watermark. Any other may only lag.
+	if mark == recovery.MarkOld && r.recovery.Conflict == nil && r.mayOnlyLag() {
+		mark = recovery.MarkSuspected
 	}
 	r.distrustDisk(mark)
 	for _, other := range r.manager.replicas {
@@ -143,6 +143,12 @@ func (r *replica) markHaltedDirectory() {
 			other.distrustDisk(recovery.MarkSuspected)
 		}
 	}
+}
+
+// mayOnlyLag reports whether a halt is no sign that this disk was restored. Empty disks explain the halt if all the others
+// are, and the start has marked a disk that is behind its watermark.
+func (r *replica) mayOnlyLag() bool {
+	return r.recovery.FindLongestLog(r.recovery.HasResponded).Index == 0 || r.manager.loadWatermark(r.shard).Member == r.id
 }
 
 // distrustDisk marks a running replica, which gives up its proof and the result of its poll.

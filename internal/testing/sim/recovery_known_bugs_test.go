@@ -250,9 +250,11 @@ func TestKnownBugRemedyAfterARestartLeavesTwoOldDisks(t *testing.T) {
 }
 
 // Node 1 was old before the disaster, and node 2 lagged. Its latest directory returns before that of node 0, and halts.
-func TestRemedyAcceptsAVouchForALaggingDiskWithAWatermark(t *testing.T) {
+// In the second sequence it halts beside two empty disks.
+func TestRemedyAcceptsAVouchForALaggingDisk(t *testing.T) {
 	t.Parallel()
-	checkDetectedDisaster(t, "3,3,3", "isolate-2,restore-1,RESTORE-SITE")
+	checkDetectedDisaster(t, "3,3", "isolate-2,restore-1,RESTORE-SITE", 2, 1, 0)
+	checkDetectedDisaster(t, "4", "power-off-2,wipe-0,REBOOT-AND-WIPE-TWO", 0, 1)
 }
 
 // Without its watermark, node 2 cannot tell its directory from a backup.
