@@ -21,3 +21,5 @@ The simulator's oracle permits those stalls, until the node's next contact with 
 A deposed leader that still runs could remember its followers' acknowledgements. That was not built: a restart or a dead machine erases them, and the case needs restores in two sites.
 
 **Tests.** `TestRestoredWitnessesConfirmNothingAfterTheyHaveCaughtUp` and `TestWitnessesThatLackAcknowledgedEntriesConfirmNothing` each fail under their failpoint.
+
+Seed 200586 reached the new stall: the only witness with a record of a stopped shard had returned to its former machine. The oracle had noted that, but forgot it at a later rollback to a copy with the outdated record.
