@@ -42,8 +42,8 @@ One run each, with 40 dev nodes in five sites on eight shared cores, 80 ms round
 `docs/performance.md` has later figures for a site of 40 nodes. A first attempt with 120 nodes on 32 cores did not finish its setup in 100 s, six times. On 80 nodes and four cores,
 creating the pools then took 350 s and the two commands 24 s, so the benchmark now destroys one cluster's site repeatedly.
 
-Its second loss showed that a recovered site gets no reserve: without a placement, the surplus stays at the origin until a buyer asks. Sharing it like a raise is one condition less in
-`ApplySettlement`, but moves rights of every pool during the settlement. That cost was not measured, so the fault is a known issue.
+Its second loss showed that a recovered site got no reserve: without a placement, the surplus stayed at the origin until a buyer asked, so a cut stopped the site's sales. It is now shared like a raise,
+which moves rights of every pool. With 40,000 pools in three sites of three nodes, on eight cores of a busy machine, `settle` took 6.1, 6.3 and 5.6 s, against 5.1, 5.3 and 4.8 s in alternating runs.
 
 ## Left out
 
