@@ -19,6 +19,9 @@ The former machine then loses its proof by the existing rule for later runs. It 
 | The first leader after a vouch serves only once witnesses have its term | The leader may be the other voter, which knows of no vouch. The former machine would halt, and mark two disks |
 | The vouch needs a quorum of witnesses | A reboot beside a dead voter during a cut would have no remedy |
 
+The first version dropped a vouch whose conditions failed at the end of that wait. In seed 202047 the other voters had resumed and committed meanwhile, so the evidence was ahead of their last responses.
+A vouch now stays pending for another second.
+
 **Cost.** Up to a second per vouch while a witness is down, and one run per vouched member in each witness's record.
 
 **What remains is [undetectable](bug-undetectable-losses.md):** no witness that saw the vouch or a later report responds. `TestRevertedMoveWithoutAReachableWitnessEqualsARestart` runs it beside a plain

@@ -38,12 +38,13 @@ func (r *replica) completeVouch() {
 	if !r.recovery.IsVouchDue() {
 		return
 	}
-	r.recovery.VouchDeadline = 0
-	if err := r.checkVouch(); err != nil {
+	switch err := r.checkVouch(); {
+	case err == nil:
+		r.adoptResponses(r.recovery.FindLongestLog(r.recovery.IsResponding))
+	case r.manager.clock >= r.recovery.VouchDeadline+recovery.MaxResponseAge: // Until then, a commit may only be later than the responses.
+		r.recovery.VouchDeadline = 0
 		r.logger.Warn("the vouch is void", "error", err)
-		return
 	}
-	r.adoptResponses(r.recovery.FindLongestLog(r.recovery.IsResponding))
 }
 
 func (r *replica) checkVouch() error {
