@@ -87,3 +87,17 @@ A pause also spends 1 s of the 1.5 on the try that reached the paused node. Call
 - The proxy is slower with thousands of open connections than with hundreds. Its profile is flat, which suggests cache misses.
 - The rule on [stale requests](connection-storms.md#the-clients-queue-sustained-itself) remains, because it ends a queue in the client. Its trigger is now a connection's
   wait instead of the CPU's utilization. That, and the longer TLS backlog, were not measured on separate machines.
+
+## A flood of reads
+
+Reads were the last class, but got whatever a round had left. A grant takes about four rounds, so 128 reads in each delayed it although it never queued.
+A node on one core of a busy machine got 320 grants/s, and reads on 512 connections without a pause. Without reads, the grants' p50 was 1.3 to 1.5 ms and their p99 2.7 to 5.8.
+
+| Reads per round and thread | Runs | Grant p50, ms | p99 | Thousands of reads/s |
+| --- | --- | --- | --- | --- |
+| Up to 128 | 6 | 13 to 24 | 27 to 50 | 15 to 31 |
+| 16 | 5 | 2.1 to 2.8 | 6.6 to 12.2 | 16 to 25 |
+| 8 | 3 | 1.7 to 2.4 | 6.5 to 9.6 | 19 to 28 |
+| **16 once reads are queued** | 2 | 2.2, 2.5 | 6.3, 7.2 | 26, 20 |
+
+The last makes no read wait at a moderate load. With 48 and 120 connections its p99 was 7.9 to 12.8, against 6.8 to 9.1 for a fixed 16, and 12 to 30 before.

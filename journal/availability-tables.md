@@ -111,7 +111,7 @@ Reading single pools from all shards while the table loads was rejected. For a c
 | It encodes pages for 40 nodes | 112 to 118 | 26,000,000 | 3.0, and 1.2 GB/s |
 | Each node decodes and copies | 743 to 774 | 650,000 | 0.5 |
 
-**So this design does not reach that load.** A link between sites also carries only one page of 15,000 rows per round trip, half of what is needed.
+**So this version did not reach that load**, and [a later one](#compact-rows-and-relays) is closer. A link between sites also carries only one page of 15,000 rows per round trip, half of what is needed.
 
 | Option, not built | Why not |
 | --- | --- |
@@ -149,7 +149,64 @@ were sent and mostly discarded. Now 5 run, and send none. **The run on 200 machi
 | Also wait for the late page of a shard | Not built. A slow shard would alternate between failing and current, and each change rewrites all its rows |
 | No timeout for a candidate's first response either | Rejected: a cold node must respond within 3 s while its site hangs. Slowness during a first load can thus still start all three candidates |
 
-Still open: an election moves an aggregator to a cold node, followers stay where a false report of unreachability has sent them, and the router's repeat of a slow poll builds its page again.
+## Compact rows and relays
+
+That was not enough. On 80 separate machines, reads still took the ordinary p99 from 375 to 6,881 ms, with 93% of the statuses incomplete. Six of the hot site's 40 nodes spent 20 to 53% of their CPU on tables.
+One had 30% in sums, 9% in scans of all rows for shards that seemed to fail, and 11% in encoding and decoding pages **on its event loop**. So a lagging aggregator stalled its own shard, whose followers started others.
+
+### Roofline
+
+A run with 975 pools and 7,500 attempts/s counted the rows. Scaled to the target, a site's shards send 320,000 a second, the five sites 1,600,000, and each node gets 520,000, of at most 650,000.
+At about 50 bytes, one aggregator would send 1 GB/s. A node needs only its 5,000 to 13,000 reads a second.
+
+| Option | Verdict |
+| --- | --- |
+| Copy only the rows that a node reads | Rejected on paper. A node reads most pools less than once a second, so most reads would wait for a message, and each row would need its own age |
+| Divide the pools among eight aggregators | Rejected on paper. It is the only one that divides the sums too, but shards and nodes would get eight times the polls, also when idle, and each failure would hit some aggregator |
+| Encode each page once | Not needed with relays, and it saves no bytes. Followers have different positions |
+| Numbered rows, relays, and a bound on the CPU time | Built |
+
+### Changes
+
+The costs per row are from a busy machine. The other gains were not measured separately.
+
+| Change | Gain |
+| --- | --- |
+| A table numbers its rows, and sends a name and settings only when they have changed. The rest is varints, encoded off the event loop | 12.5 bytes per row, and 7.3 between sites. The loop only copies bytes |
+| Pages follow the row index, and not the version, so both sides access memory in sequence | With the above, a copy takes 90 ns per row for 750, and sending 55 for 115 |
+| In a site of n > 10 shards, √n relays follow the aggregator, and the nodes follow them | 7 copies per sender for 40. A relay responds when its own page arrives, so it adds no interval to the age |
+| One goroutine per process works on pages, and then pauses for as long | At most half a thread. An overloaded table merges more changes per page, and its statuses become incomplete |
+| A follower leaves a candidate only after 3 s without a response | A stall of 2 s starts no aggregator and no snapshot |
+| Each source lists its rows | A shard's failure or new term visits its rows, and not all |
+
+A pass over the rows can take several pages, and then has the age of its first. In version order, a follower that was slower than the changes never got a last page.
+
+Two sites of 40 nodes on an idle 32-core machine, with data in memory: 20,000 holds and as many reads a second for 12 s, on 10,400 pools. Three alternating runs, all of which passed the checks.
+The host withheld 1 to 15 CPU-seconds per run.
+
+| | Before | After |
+| --- | --- | --- |
+| Ordinary p99, ms | 97, 98, 79 | 68, 76, 56 |
+| Elections | 11, 10, 10 | 0, 0, 0 |
+| Incomplete statuses, of 240,000 | 27,745; 812; 2,572 | 0, 0, 0 |
+| Read p99, ms | 426, 133, 211 | 94, 89, 91 |
+| The busiest node: cores; MiB | 0.65 to 0.93; 137 to 143 | 0.51 to 0.53; 80 to 83 |
+
+### What remains
+
+**The target is still missed at the aggregator**, which [would need 1.5 cores](../docs/performance.md#availability-reads). Two thirds of that is summing the sites, at 650 ns per row: each site has its own order of the rows, so each costs several cache misses.
+
+| Tried, and not kept | ns per row |
+| --- | --- |
+| Store a page's parts, and then sum the changed rows in index order | 527 and 645, against 607 and 838 in other minutes. The sums still read 500 bytes per row |
+| Add only the difference, if the flags are equal | 374 to 396, against 612 to 699 in alternating runs. It is a second way to sum, and still leaves 1.1 cores |
+
+The next step would be to divide the pools among aggregators that only the relays poll. The sales [saturate](record-on-sale.md#separate-machines) at about the same third of the target.
+
+- **Wrong guess: the bound would protect grants during a cold load.** With 130,000 pools on five nodes and four busy cores, their p99 was 309 and 363 ms, against 381 before, and 68 and 98 of 180 reads were not served, against 50.
+  40% of that CPU time is the garbage collector's, which the bound does not cover. Each node there also holds its site's whole ledger.
+- Followers do not move back. That would cost snapshots and incomplete statuses in a healthy cluster, and would repeat without end if only the follower cannot reach the first candidate.
+- An election still moves an aggregator to a cold node. Its relays pass on only the rows that differ.
 
 ## What went wrong
 

@@ -106,3 +106,25 @@ points and the response's write 7.
 
 Side by side with `8ae7aad`, the proxy took 384, 389 and 449 µs against 659, 670 and 739. At 1,333 grants a second it took 203, 221 and 252
 against 453, 483 and 575.
+
+## A sudden burst
+
+Varying the thread count had [hurt the nodes' bursts](thread-count.md#wrong-guesses), so the proxy's was measured too. One proxy and three nodes ran on an idle 32-core machine, with data in memory.
+After 2 s at 300 grants/s came 1 s with more. Three alternating runs each.
+
+| Load | Threads | p99, ms | CPU per response, µs |
+| --- | --- | --- | --- |
+| 300/s | Following the load | 2.3, 2.3, 2.1 | 288, 298, 281 |
+| | All 32 | 2.3, 2.3, 2.7 | 376, 384, 447 |
+| 8,000/s more | Following the load | 6.5, 7.4, 4.8 | 170, 174, 148 |
+| | All 32 | 4.1, 4.5, 4.2 | 285, 308, 290 |
+| 20,000/s more | Following the load | 512, 322, 481 | 140, 149, 130 |
+| | All 32 | 8.4, 6.9, 8.5 | 285, 283, 290 |
+
+**The code was deleted.** It saved a quarter to a half of the CPU on that large machine, but an opening sale is this burst, and the p99 is the main number. A small fixed count was not measured.
+
+## At saturation
+
+256 callers got an id and a grant each, without a pause, from a proxy on one core of a busy machine. In three alternating runs that cost 59, 64 and 62 µs, against 69, 53 and 50 at `ac715e8`.
+**The target of half is missed**, and nothing was changed. The system calls of the two HTTP exchanges alone are 43% of the profile, fasthttp is about 15%, the client 8% and the metrics 3%.
+A caller that computes its ids saves one exchange: 55, 36 and 33 µs.

@@ -89,6 +89,18 @@ func TestFollowersLeaveAnUnreachableRelayOrAggregator(t *testing.T) {
 				})
 			}
 			reads.Wait()
+			countSnapshots := func() (count uint32) {
+				for _, view := range views {
+					view.table.mutex.RLock()
+					count += view.table.sources[0].snapshotCount
+					view.table.mutex.RUnlock()
+				}
+				return count
+			}
+			snapshotCount := countSnapshots()
+			if keepPolling(views, 2*testUnreachableDelay); countSnapshots() > snapshotCount {
+				t.Errorf("shardIndex=%d: the views still load snapshots", shardIndex)
+			}
 		})
 	}
 }

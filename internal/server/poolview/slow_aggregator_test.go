@@ -9,6 +9,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // siteReadFault delays or refuses each OperationReadSite, and counts the snapshots that those start.
@@ -103,8 +104,9 @@ func TestSlownessStartsNoAggregatorAndNoSnapshot(t *testing.T) {
 				t.Errorf("%s: got status=%+v after the fault", name, status)
 			}
 		}
-		runOnCluster(t, 3, checkSlowness)
-		runOnCluster(t, maxDirectFollowerCount+1, checkSlowness)
+		for _, shardCount := range longtest.SelectSweep([]int{3}, []int{3, maxDirectFollowerCount + 1}) {
+			runOnCluster(t, shardCount, checkSlowness)
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func (cluster *testCluster) createPools(count int) (names []string) {
@@ -105,7 +106,7 @@ func TestUnfinishedPagesDoNotRenewTheAge(t *testing.T) {
 
 // One shard's allocated count is the time. Faults hit random shards, and every other one hits that shard. The last two seeds have relays.
 func TestNoStaleFigureIsCompleteThroughFaults(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range longtest.SelectSweep[uint64](6, 8) {
 		runOnCluster(t, 3+int(seed/6)*(maxDirectFollowerCount-2), func(t *testing.T, cluster *testCluster) {
 			random, shards, startedAt := rand.New(rand.NewPCG(seed, 0)), cluster.layout.ListShards(), time.Now()
 			cluster.createPool("show", protocol.MaxUnits)
@@ -315,7 +316,7 @@ func TestFewReadsWaitForALaggingTable(t *testing.T) {
 }
 
 func TestFirstStatusTakesAtMostThreeSecondsWhileASiteHangs(t *testing.T) {
-	for index := range 10 {
+	for index := range longtest.SelectSweep(6, 10) {
 		siteIndex, shardCount := index%5, []int{3, maxDirectFollowerCount + 1}[index/5]
 		runOnCluster(t, shardCount, func(t *testing.T, cluster *testCluster) {
 			cluster.cutOriginSite()
