@@ -91,7 +91,7 @@ were holds that a read still showed as held over 2 s after their time.
 
 A response of the last row costs 6.1 advances of a pool and 3.3 row writes. Between sites it costs 0.81 demands, 0.65 transfer messages, 0.47 lease requests,
 0.88 leases, 0.21 acknowledgements and 0.18 placement messages. A section gets one or two attempts a second in each site, so few attempts share a lease or a transfer.
-The profile of a real node is flat, and mostly cache misses: 27% advances pools, 21% is system calls, and 11% applies committed rows.
+The profile of a real node is flat, and mostly cache misses: 27% advances pools, 21% is system calls, and 11% applies committed rows. [Later work](escrow-cpu.md) reduced the first and the last.
 
 | Tried in the simulator, and not kept | Messages per response | Cost |
 | --- | --- | --- |
