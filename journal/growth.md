@@ -25,6 +25,10 @@ nodes × shards queries at every restart. One number in each packet costs a byte
 A shard keeps the witnesses of the sites that existed with it. Selecting them again would change the quorums under records that are already saved, and
 would make a cluster of one site depend on a second one that has not started.
 
+That left the first site of such a cluster without any remote record. Seed 203139 restored it after a reboot, and it served on the old disk beside three added sites. Its shards now also report to three nodes of the added sites.
+Those can contradict a disk but confirm none, so no quorum changes, and a poll waits for them for at most a second. During a cut the restore is still [undetectable](bug-undetectable-losses.md), as it is without those sites.
+`TestAddedSiteRevealsARestoreOfTheFirstSite` fails under `added_site_gets_no_reports`.
+
 ## Wrong guesses
 
 - **A new shard needs nothing for deleted pools.** It has no tombstone, and a bound from the origin let it respond `sold_out` for a pool that was gone.

@@ -154,6 +154,7 @@ var failpoints = []entry{
 	{"vouched_run_not_witnessed", "testing/sim", "TestWitnessesRevealAMoveThatIsRevertedAfterAVouch"},
 	{"quorum_behind_commit_confirms", "testing/sim", "TestRestoredWitnessesConfirmNothingAfterTheyHaveCaughtUp"},
 	{"follower_without_entries_confirms", "testing/sim", "TestWitnessesThatLackAcknowledgedEntriesConfirmNothing"},
+	{"added_site_gets_no_reports", "testing/sim", "TestAddedSiteRevealsARestoreOfTheFirstSite"},
 	{"timeout_confirms_watermarks", "testing/sim", "TestMoveRevertedDuringACutSellsNothing"},
 	{"local_witnesses_without_records", "testing/sim", "TestOneSiteOnOldDisksWithAWipedWitnessSellsNothing"},
 	{"outdated_record_counted", "testing/sim", "TestUndrainedWitnessesConfirmNothingWhileTheirSuccessorsAreDown"},

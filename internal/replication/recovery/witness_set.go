@@ -26,6 +26,8 @@ type WitnessSet struct {
 	// Substitutes may have been voters, or witnesses in another configuration. They can know the latest commit, so a poll
 	// asks them, but they count for no quorum and get no reports.
 	Substitutes []topology.NodeID
+	// Late is the exception: those of the Substitutes in added sites, which get reports because Remote is empty.
+	Late []topology.NodeID
 }
 
 // SelectLocalWitnesses returns the witnesses in the shard's own site.
@@ -48,8 +50,9 @@ func SelectLocalWitnesses(cluster *topology.Cluster, shard topology.ShardID) []t
 
 // SelectWitnesses omits the node self.
 func SelectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (selected WitnessSet) {
+	selected.Late = selectLateWitnesses(cluster, shard)
+	selected.Substitutes = slices.Clone(selected.Late)
 	cluster = limitToWitnessSites(cluster, shard)
-	cluster = cluster.LimitToMapVersion(cluster.GetShardMapVersion(shard))
 	selected.Local = slices.DeleteFunc(SelectLocalWitnesses(cluster, shard), func(id topology.NodeID) bool { return id == self })
 	for siteIndex := range cluster.Sites {
 		if siteIndex != shard.GetSiteIndex() {
@@ -70,6 +73,22 @@ func SelectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 		}
 	}
 	return selected
+}
+
+// selectLateWitnesses returns none unless the shard began in a cluster of one site, and so has no remote witness.
+func selectLateWitnesses(cluster *topology.Cluster, shard topology.ShardID) (late []topology.NodeID) {
+	if len(limitToWitnessSites(cluster, shard).Sites) > 1 || failpoint.IsEnabled("added_site_gets_no_reports") {
+		return nil
+	}
+	for siteIndex := 1; siteIndex < len(cluster.Sites) && len(late) < minRemoteWitnesses; siteIndex++ {
+		nodes := listUndrainedNodes(cluster, shard, siteIndex)
+		late = append(late, nodes[:min(len(nodes), minRemoteWitnesses-len(late))]...)
+	}
+	return late
+}
+
+func listUndrainedNodes(cluster *topology.Cluster, shard topology.ShardID, siteIndex int) []topology.NodeID {
+	return slices.DeleteFunc(listInitialNodesFirst(cluster, shard, siteIndex), func(id topology.NodeID) bool { return cluster.GetNode(id).Drained })
 }
 
 // limitToWitnessSites omits the sites that were added after shard. A quorum that included them need not intersect the
@@ -95,7 +114,7 @@ func SelectRemoteWitnesses(cluster *topology.Cluster, shard topology.ShardID, si
 	if cluster = limitToWitnessSites(cluster, shard); siteIndex >= len(cluster.Sites) {
 		return nil
 	}
-	nodes := slices.DeleteFunc(listInitialNodesFirst(cluster, shard, siteIndex), func(id topology.NodeID) bool { return cluster.GetNode(id).Drained })
+	nodes := listUndrainedNodes(cluster, shard, siteIndex)
 	remoteSiteCount := len(cluster.Sites) - 1
 	return nodes[:min(len(nodes), (minRemoteWitnesses+remoteSiteCount-1)/remoteSiteCount)]
 }

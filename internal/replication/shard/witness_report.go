@@ -45,7 +45,7 @@ func (s *supervisor) reportToWitnesses() {
 	if isRefresh {
 		reporter.nextRefresh = r.manager.clock + reportInterval*time.Duration(max(1, len(r.recovery.Witnesses.Remote)/idleReportsPerInterval))
 	}
-	for _, node := range s.getWitnesses().ListAll() {
+	for _, node := range append(s.getWitnesses().ListAll(), r.recovery.Witnesses.Late...) {
 		isBehind := reporter.savedIndexes[node] < r.state.applied.Index
 		if isBehind {
 			reporter.nextReport = r.manager.clock + reportInterval

@@ -87,3 +87,24 @@ func (scenario *scenario) requireHalt(node topology.NodeID, id topology.ShardID)
 	status, _ := scenario.nodes[node].findReplica(id)
 	scenario.require(status.IsHalted, "status=%+v, expected a halted shard", status)
 }
+
+// The shards of a cluster that began with one site have no remote witness that counts for a quorum.
+func TestAddedSiteRevealsARestoreOfTheFirstSite(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 9000)
+	scenario.AddSite(3)
+	scenario.finishGrowth()
+	scenario.RunFor(3 * time.Second)
+	restoreOld, grant := scenario.BackUpDisks(initialVoters), scenario.grantAtShard(0, 5)
+	scenario.RunFor(witnessDelay)
+	restoreLatest := scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+	restoreOld()
+	scenario.startNodes(initialVoters)
+	scenario.requireNoLoss(0, grant)
+	scenario.expectStoppedShard(0, "halted")
+	restoreLatest()
+	scenario.Partition(initialVoters)
+	scenario.startNodes(initialVoters)
+	scenario.WaitForCommits("the latest disks are back, and need no response from the added site", 0)
+	scenario.requireNoLoss(0, grant)
+}
