@@ -146,3 +146,32 @@ A smaller cluster answers the first three: 40 nodes in the hot site and 10 in ea
 2. Do reads still delay buyers, now that the aggregators no longer multiply?
 3. Does an acknowledged write survive a real loss of unsynced data, at full load?
 4. At full size, on the tuned build: which rate meets the waits, how long does a destroyed site take to recover, and what do the shop's own ids cost on 1,000 nodes?
+
+### Answers from 80 machines
+
+Two such clusters ran for 13 minutes each, on other hosts, so only runs of one cluster compare. Each row is one run at 100,000 attempts/s unless it says otherwise, with waits in ms. All passed the checks.
+
+| Cluster; build | Reads/s | Ordinary p99 | With seats, p99 | Hot site's confirms: p50; p99 | Packets; fsyncs per response | Elections |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1; `1c12b4f3` | 0 | 375 | 647 | 18; 60 | 1.51; 0.35 | 19 |
+| 1; the same | 100,000 | 6,881 | 6,750 | | 1.26; 0.29 | 76 |
+| 1; the same at 300,000 attempts/s | 0 | 24,379 | 24,904 | | 0.46; 0.10 | 74 |
+| 2; `e755cfbe`, with [cheaper allocators](escrow-cpu.md) and [relayed tables](availability-tables.md), twice | 0 | 109, 117 | 293, 303 | 12; 40 and 13; 77 | 1.82; 0.45 | 0 |
+| 2; the same, pacing flushes only above 85% of the CPU instead of 40% | 0 | 104 | 293 | 11; 47 | 2.25; 0.85 | 0 |
+| 2; `e755cfbe` with a deferred third copy and coalesced frames between sites | 0 | 88 | 272 | 12; 42 | 1.38; 0.51 | 4 |
+| 2; `e755cfbe`, twice | 100,000 | 148, 162 | 371, 397 | 16; 55 and 18; 73 | 1.65; 0.39 | 0, 12 |
+
+1. **The event loop saturates, not the machine.** At 300,000/s, 20 to 29% of the four profiled machines' CPU time was idle. In one of them the loop took about 200 µs per attempt: 61% in the allocators, 17% in applying rows and 16% in events.
+   The floor on cluster 1 had a p50 of 7 and a p99 of 21. The guess that flush pacing caused the rest of a confirm's wait was wrong: pacing less doubled the fsyncs and gained nothing.
+2. **Reads still stopped sales**, so the first fix of the aggregators was not enough. Six of the hot site's nodes spent 20 to 53% of their CPU time on tables. With relays, buyers paid 35% in their p99, but two thirds of the statuses were incomplete.
+3. **No write was lost.** At 50,000 attempts/s, one machine and then all 80 at once lost their unsynced data and restarted. The longest attempt took 6.4 s, and every id read back as acknowledged.
+
+On cluster 1 the hot site was then destroyed, with about 10 million outcomes. `recover` took 49 s and `settle` 6 s. The command carries every log through its own machine, in rounds of 512 KiB per shard, which probably is the limit.
+
+One audit began while other load machines still waited for responses, and its run had no verdict until the audit was repeated. Start `report` only after `load` has ended everywhere.
+
+## The 30-minute part at its full load
+
+`record-30m-15` ran on `1c12b4f3` with 7,500 attempts and 75,000 reads a second, on 16 cores of a machine whose other half compiled and simulated. It passed every check, with 13.5 million attempts and 228 failures.
+The data directories grew steadily to 6.5 GB in all, and no node had over 372 MiB resident. Of the attempts, 92% were refused, and a response still cost 6.4 rebalancing messages:
+at this rate a sold-out section's leases expire between two attempts of a site, so the refusals' p50 is 41 ms and their p90 191.
