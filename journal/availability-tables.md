@@ -192,6 +192,9 @@ The host withheld 1 to 15 CPU-seconds per run.
 | Read p99, ms | 426, 133, 211 | 94, 89, 91 |
 | The busiest node: cores; MiB | 0.65 to 0.93; 137 to 143 | 0.51 to 0.53; 80 to 83 |
 
+**Relays cost CPU time when few pools change.** In three alternating runs of `benchmarks/reads -nodes 40 -rate 9000 -duration 2s`, the upkeep of 200 nodes took 2.1, 1.9 and 1.8 cores in all,
+against 0.9, 1.3 and 1.6 before. The grants' p99 beside the reads was 5.6 to 6.4 ms, against 6.0 to 6.8, and every status was complete.
+
 ### What remains
 
 **The target is still missed at the aggregator**, which [would need 1.5 cores](../docs/performance.md#availability-reads). Two thirds of that is summing the sites, at 650 ns per row: each site has its own order of the rows, so each costs several cache misses.
