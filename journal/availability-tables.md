@@ -195,6 +195,18 @@ The host withheld 1 to 15 CPU-seconds per run.
 **Relays cost CPU time when few pools change.** In three alternating runs of `benchmarks/reads -nodes 40 -rate 9000 -duration 2s`, the upkeep of 200 nodes took 2.1, 1.9 and 1.8 cores in all,
 against 0.9, 1.3 and 1.6 before. The grants' p99 beside the reads was 5.6 to 6.4 ms, against 6.0 to 6.8, and every status was complete.
 
+### On separate machines
+
+80 two-core machines, 40 of them in the hot site and ten in each other, got 100,000 holds and as many reads a second, with 78,000 pools of which 13,000 changed. In two runs the ordinary p99 was 148 and 162 ms,
+against 6,881 before and 109 and 117 without reads. **But two thirds of the statuses were incomplete**, from about the eighth second on. Samples in the hot site lacked two of the small sites, and not the most distant one.
+Their aggregators were not profiled, so the cause is not proven. Three suspects were changed afterwards, and **that build has not run on separate machines**.
+
+| Suspect | Change |
+| --- | --- |
+| A shard marked all its decaying pools as changed at the same instant of each second, also those that it had just sent. In a site of ten shards that is over a page each | Each pool has its own deadline, a second after its last row |
+| A site responded after its shards' first pages, which renew no age. That added 200 ms | It waits for their last pages |
+| A busy aggregator's site totals queued behind its sums of the cluster, and paused for the time that those had waited for the CPU | They have their own turns and pauses |
+
 ### What remains
 
 **The target is still missed at the aggregator**, which [would need 1.5 cores](../docs/performance.md#availability-reads). Two thirds of that is summing the sites, at 650 ns per row: each site has its own order of the rows, so each costs several cache misses.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// decayInterval is how often a pool counts as changed while it has a figure that changes with time alone.
+	// decayInterval is how long after its last row a pool counts as changed, if that had a figure that changes with time alone.
 	decayInterval = time.Second
 	// minAttemptRate ends the exponential decay of a pool's rate.
 	minAttemptRate = 0.1
@@ -76,11 +76,9 @@ func (reporter *reporter) addScannedPools(page *protocol.ChangePage) (isFinished
 }
 
 func (reporter *reporter) addChangedPools(page *protocol.ChangePage) (isFinished bool) {
-	if now := reporter.now.Monotonic; now >= reporter.nextDecayAt {
-		for _, name := range reporter.decayingPools {
-			reporter.ledger.RecordChange(name)
-		}
-		reporter.decayingPools, reporter.nextDecayAt = nil, now+decayInterval
+	for reporter.decayingPools.GetEarliest() <= reporter.now.Monotonic {
+		name, _ := reporter.decayingPools.PopDue(reporter.now.Monotonic)
+		reporter.ledger.RecordChange(name)
 	}
 	for item := range reporter.ledger.TrackChanges().RangeChanges(page.Next.Version) {
 		if page.RowCount == poolsPerPage {
@@ -103,7 +101,7 @@ func (reporter *reporter) addPool(page *protocol.ChangePage, account *ledger.Poo
 		pool.isRateTracked = counters.AttemptRate > 0
 	}
 	if counters.AttemptRate > 0 || counters.HasRecentCredit || counters.HadDetachedHandoff && !counters.HasDetachedHandoff {
-		reporter.decayingPools = append(reporter.decayingPools, account.Name)
+		reporter.decayingPools.Set(account.Name, reporter.now.Monotonic+decayInterval)
 	}
 	page.AddPool(protocol.MakePoolFigures(&counters, reporter.Cluster.GetOrigin(account.Name) == reporter.shard))
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
@@ -22,9 +23,8 @@ type reporter struct {
 	*leader
 	// epoch is that of protocol.ChangePosition, or 0 before the first read of changes.
 	epoch uint64
-	// decayingPools count as changed at nextDecayAt.
-	decayingPools []string
-	nextDecayAt   time.Duration
+	// decayingPools count as changed at their deadlines.
+	decayingPools deadline.Queue[string]
 }
 
 func (reporter *reporter) executeReadPools(current *call) {

@@ -27,7 +27,7 @@ var (
 // newSiteTable returns the table that sums the shards of one site.
 func newSiteTable(backend *MapTracker, siteIndex int) *Table {
 	table := newTable(shardPolicy)
-	table.writer = newRowSummer(table, false)
+	table.writer, table.gate = newRowSummer(table, false), &siteUpkeep
 	table.followMap(backend, coverShards, func(cluster *topology.Cluster) {
 		for index := len(table.sources); index < cluster.Sites[siteIndex].ShardCount; index++ {
 			table.sources = append(table.sources, &source{index: index, fetch: func(since protocol.ChangePosition) *protocol.ChangePage {
@@ -39,13 +39,15 @@ func newSiteTable(backend *MapTracker, siteIndex int) *Table {
 	return table
 }
 
-// readNextRound is ReadChanges after the next poll of every source, so that the page leaves while it is newest. A reader
+// readNextRound is ReadChanges after the last page of every source's next poll, so that the page leaves while it is newest. A reader
 // that is behind does not wait.
 func (table *Table) readNextRound(since protocol.ChangePosition) *protocol.ChangePage {
 	receivedAt := time.Now()
 	if since.Epoch == table.epoch && since.NextIndex == 0 {
 		table.waitUntil(receivedAt.Add(table.policy.interval*3/2), func() bool {
-			return !slices.ContainsFunc(table.sources, func(polled *source) bool { return !polled.isFailing && polled.lastSentAt.Before(receivedAt) })
+			return !slices.ContainsFunc(table.sources, func(polled *source) bool {
+				return !polled.isFailing && (!polled.isCurrent || polled.lastSentAt.Before(receivedAt))
+			})
 		})
 	}
 	return table.readPage(since, receivedAt)

@@ -72,7 +72,7 @@ func (table *Table) startPoll(polled *source) {
 	go func() {
 		page := polled.fetch(since)
 		failureTimer.Stop()
-		upkeep.runTurn(func() {
+		table.gate.runTurn(func() {
 			table.mutex.Lock()
 			defer table.mutex.Unlock()
 			isPending = false

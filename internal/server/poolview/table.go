@@ -29,6 +29,7 @@ var followerPolicy = pollPolicy{
 type Table struct {
 	epoch  uint64
 	policy pollPolicy
+	gate   *upkeepGate
 	// coverSources adds any missing source, and returns the coverage of all of them. It requires the mutex.
 	coverSources func() coverage
 	// isUsed is set by each read and cleared by each poll. isPolling changes under the mutex.
@@ -56,7 +57,7 @@ type Table struct {
 }
 
 func newTable(policy pollPolicy) *Table {
-	return &Table{epoch: rand.Uint64() | 1, policy: policy, updated: make(chan struct{}), longListLimit: newReadLimit(maxLongListCount, viewQueueTimeout)}
+	return &Table{epoch: rand.Uint64() | 1, policy: policy, gate: &clusterUpkeep, updated: make(chan struct{}), longListLimit: newReadLimit(maxLongListCount, viewQueueTimeout)}
 }
 
 // NewFollower returns a copy of the table that fetch reads, which must be a sum of all sites.
@@ -190,7 +191,7 @@ func (table *Table) ReadChanges(since protocol.ChangePosition) *protocol.ChangeP
 func (table *Table) readPage(since protocol.ChangePosition, receivedAt time.Time) *protocol.ChangePage {
 	table.waitUntilLoaded(receivedAt.Add(loadingPageDelay))
 	page := &protocol.ChangePage{}
-	upkeep.runTurn(func() {
+	table.gate.runTurn(func() {
 		table.mutex.RLock()
 		defer table.mutex.RUnlock()
 		if page.IsLoading = !table.isLoaded; page.IsLoading { // Partial sums would replace the follower's better ones, and would all be sent again.

@@ -372,3 +372,23 @@ func TestFrozenShardMakesAbsenceUnknown(t *testing.T) {
 		}
 	})
 }
+
+// One shard has two pages of changes in each round. The round trip is the longest of TestPolledReadNeverWaitsForDistantSites.
+func TestSecondPageOfAShardAddsNoPollIntervalToTheAge(t *testing.T) {
+	runOnCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+		cluster.roundTrip = 450 * time.Millisecond
+		cluster.createPool("show", 10)
+		view, busy := cluster.newView(0), cluster.selectRemoteShard("show", 0)
+		view.GetPool("show")
+		for step := range 200 {
+			for index := range testPageSize / 8 {
+				cluster.setCounters(busy, protocol.PoolCounters{Pool: fmt.Sprint(step%10, "-", index)})
+			}
+			time.Sleep(20 * time.Millisecond)
+			if status, _ := view.table.GetPool("show", GetOldestCompleteTime().Add(100*time.Millisecond)); step > 100 && !status.Complete {
+				t.Errorf("step=%d: got status=%+v, expected an age under 900 ms", step, status)
+				return
+			}
+		}
+	})
+}

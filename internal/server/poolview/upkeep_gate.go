@@ -12,10 +12,11 @@ const (
 	maxUpkeepPause = 20 * time.Millisecond
 )
 
-// upkeep is global because all tables of a process share its threads with the buyers.
-var upkeep upkeepGate
+// The gates are global because all tables of a process share its threads with the buyers. A site's totals are a sixth of an
+// aggregator's work, but every site's statuses need them, so they do not queue behind the cluster's.
+var siteUpkeep, clusterUpkeep upkeepGate
 
-// upkeepGate lets one goroutine at a time encode or apply a page, and then none for as long as that took. Pages thus take
+// upkeepGate lets one goroutine at a time encode or apply a page, and then none for as long as that took. Its pages thus take
 // at most half of one thread. Beyond that the tables lag, and each page merges more changes.
 type upkeepGate struct {
 	mutex sync.Mutex

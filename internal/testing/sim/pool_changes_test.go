@@ -96,6 +96,25 @@ func TestSnapshotsAndChangesHaveEveryPool(t *testing.T) {
 	}
 }
 
+// Each reading follows a grant, until the sales end. The rate must then still decay.
+func TestPoolThatKeepsChangingIsNotSentForItsDecay(t *testing.T) {
+	scenario := newCheckout(t, 60_000)
+	follower := &changeFollower{shard: scenario.cluster.GetOrigin(showPool)}
+	scenario.requireSettledFigures(follower, []string{showPool})
+	for range 10 {
+		scenario.expectCode(protocol.CodeOK, follower.shard.GetSiteIndex(), protocol.Request{
+			Operation: protocol.OperationGrant, ID: scenario.MakeShardID(follower.shard), Pool: showPool, Quantity: 1,
+		})
+		scenario.RunFor(400 * time.Millisecond)
+		scenario.readChanges(follower)
+		scenario.RunFor(300 * time.Millisecond)
+		scenario.require(scenario.readChanges(follower) == 0, "figures=%+v were sent again within a second", follower.pools[showPool])
+	}
+	rate := follower.pools[showPool].AttemptRate
+	scenario.RunFor(time.Second)
+	scenario.require(scenario.readChanges(follower) == 1 && follower.pools[showPool].AttemptRate < rate, "figures=%+v after rate=%v", follower.pools[showPool], rate)
+}
+
 // pollNode polls the shard through one node, and passes each page to handlePage with the time of its reading.
 func (scenario *scenario) pollNode(node topology.NodeID, follower *changeFollower, duration time.Duration, handlePage func(readAt time.Duration)) {
 	for end := scenario.GetTime() + duration; scenario.GetTime() < end; scenario.RunFor(17 * time.Millisecond) {
