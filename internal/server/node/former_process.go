@@ -13,7 +13,7 @@ func (node *Node) answerFormerProcess(from topology.NodeID, payload []byte) []by
 	if _, err := received.UnmarshalMsg(payload); err != nil || received.RecoveryCount == cluster.CountRecoveries() {
 		return nil
 	}
-	node.receivePacket(from, encodeRecoveries(received.ClusterVersion, received.RecoveryCount, received.Retirements))
+	node.receivePacket(from, encodeRecoveries(received.ClusterVersion, received.RecoveryCount, received.Retirements), false)
 	return encodeRecoveries(node.getClusterVersion(), cluster.CountRecoveries(), protocol.ListRetirements(cluster))
 }
 

@@ -70,6 +70,15 @@ func (inbox *inbox) addAndWake(enqueue func(*events)) {
 	}
 }
 
+// addWithoutWaking leaves the event to the next iteration, which follows within a tick.
+func (inbox *inbox) addWithoutWaking(enqueue func(*events)) {
+	inbox.mutex.Lock()
+	defer inbox.mutex.Unlock()
+	if !inbox.isClosed {
+		enqueue(&inbox.queued)
+	}
+}
+
 func (inbox *inbox) addCallback(callback func()) {
 	inbox.addAndWake(func(queued *events) { queued.callbacks = append(queued.callbacks, callback) })
 }

@@ -155,19 +155,25 @@ func (node *Node) sendPacket(to topology.NodeID, packet *protocol.Packet) {
 	node.transport.Send(to, node.sendBuffer)
 }
 
-// receivePacket runs on the transport's goroutines, which keeps decoding off the loop.
-func (node *Node) receivePacket(from topology.NodeID, payload []byte) {
+// receivePacket runs on the transport's goroutines, which keeps decoding off the loop. Packets that were read
+// together share an iteration, and so a batch.
+func (node *Node) receivePacket(from topology.NodeID, payload []byte, hasNext bool) {
 	packet := packetPool.Get().(*protocol.Packet)
 	if _, err := packet.UnmarshalMsg(payload); err != nil {
 		node.config.Logger.Error("dropping a packet that cannot be decoded", "peer", node.GetCluster().GetNode(from).Name, "error", err)
 		return
 	}
-	node.addAndRun(func(queued *events) {
+	enqueue := func(queued *events) {
 		if queued.packetBytes < maxQueuedPacketBytes {
 			queued.packetBytes += len(payload)
 			queued.packets = append(queued.packets, inboundPacket{from, packet})
 		}
-	})
+	}
+	if hasNext {
+		node.inbox.addWithoutWaking(enqueue)
+	} else {
+		node.addAndRun(enqueue)
+	}
 }
 
 func (node *Node) reportDisconnect(peer topology.NodeID) {

@@ -38,6 +38,7 @@ type connection struct {
 	hasIntermediary bool
 	// process is that of the other end.
 	process processID
+	coalescer
 }
 
 func (transport *Transport) newConnection(conn net.Conn) (*connection, error) {
@@ -52,14 +53,10 @@ func (transport *Transport) newConnection(conn net.Conn) (*connection, error) {
 	return &connection{socket: socket, link: link, stream: link}, nil
 }
 
-func (connection *connection) writeFrame(header frameHeader, payload []byte) (frameSize int) {
-	buffer := acquireBuffer()
-	defer releaseBuffer(buffer)
-	*buffer = appendFrame(*buffer, header, payload)
+func (connection *connection) writeFrames(frames []byte) {
 	connection.socket.setCorked(true)
-	_, _ = connection.stream.Write(*buffer) // The reader handles a broken connection.
+	_, _ = connection.stream.Write(frames) // The reader handles a broken connection.
 	connection.socket.setCorked(false)
-	return len(*buffer)
 }
 
 // closeGracefully lets the kernel deliver what it has accepted.

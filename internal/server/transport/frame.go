@@ -80,8 +80,9 @@ func appendFrame(output []byte, header frameHeader, payload []byte) []byte {
 
 // frameDecoder splits a stream into frames.
 type frameDecoder struct {
-	// handleFrame receives each frame. The payload is valid only during the call.
-	handleFrame func(header frameHeader, payload []byte)
+	// handleFrame receives each frame. The payload is valid only during the call. hasNext reports that another
+	// payload for the same destination has been read already.
+	handleFrame func(header frameHeader, payload []byte, hasNext bool)
 	// reportProgress is called between the chunks of a large frame.
 	reportProgress func()
 }
@@ -113,8 +114,22 @@ func (decoder frameDecoder) readFrame(reader *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
+	buffered, _ := reader.Peek(reader.Buffered())
 	_, _ = reader.Discard(frameSize)
-	return decoder.decodeFrame(frame)
+	return decoder.decodeFrame(frame, startsWithPayloadFor(buffered[frameSize:], getDestination(frame)))
+}
+
+func getDestination(frame []byte) topology.NodeID {
+	return topology.NodeID(binary.LittleEndian.Uint32(frame[13:]))
+}
+
+// startsWithPayloadFor reports whether data starts with a whole frame that has a payload for destination.
+func startsWithPayloadFor(data []byte, destination topology.NodeID) bool {
+	if len(data) <= headerSize {
+		return false
+	}
+	payloadSize := int64(binary.LittleEndian.Uint32(data[checksumSize:]))
+	return payloadSize > 0 && payloadSize <= int64(len(data)-headerSize) && getDestination(data) == destination
 }
 
 func (decoder frameDecoder) readLargeFrame(reader io.Reader, frameSize int) error {
@@ -131,13 +146,13 @@ func (decoder frameDecoder) readLargeFrame(reader io.Reader, frameSize int) erro
 			return err
 		}
 		if len(*buffer) == frameSize {
-			return decoder.decodeFrame(*buffer)
+			return decoder.decodeFrame(*buffer, false)
 		}
 		decoder.reportProgress()
 	}
 }
 
-func (decoder frameDecoder) decodeFrame(frame []byte) error {
+func (decoder frameDecoder) decodeFrame(frame []byte, hasNext bool) error {
 	stored, computed := binary.LittleEndian.Uint32(frame), crc32.Checksum(frame[checksumSize:], checksumTable)
 	if stored != computed {
 		return fmt.Errorf("frame checksum=%08x differs from the computed checksum=%08x", stored, computed)
@@ -145,10 +160,10 @@ func (decoder frameDecoder) decodeFrame(frame []byte) error {
 	header := frameHeader{
 		flags:       frameFlags(frame[8]),
 		source:      topology.NodeID(binary.LittleEndian.Uint32(frame[9:])),
-		destination: topology.NodeID(binary.LittleEndian.Uint32(frame[13:])),
+		destination: getDestination(frame),
 		timestamp:   binary.LittleEndian.Uint32(frame[17:]),
 		echo:        binary.LittleEndian.Uint32(frame[21:]),
 	}
-	decoder.handleFrame(header, frame[headerSize:])
+	decoder.handleFrame(header, frame[headerSize:], hasNext)
 	return nil
 }

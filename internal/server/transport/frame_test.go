@@ -16,7 +16,7 @@ import (
 // reencodeStream decodes stream and returns the frames that were accepted, encoded again.
 func reencodeStream(stream []byte) (accepted []byte) {
 	_ = frameDecoder{
-		handleFrame:    func(header frameHeader, payload []byte) { accepted = appendFrame(accepted, header, payload) },
+		handleFrame:    func(header frameHeader, payload []byte, _ bool) { accepted = appendFrame(accepted, header, payload) },
 		reportProgress: func() {},
 	}.decodeStream(iotest.HalfReader(bytes.NewReader(stream)))
 	return accepted

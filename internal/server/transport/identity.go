@@ -146,13 +146,13 @@ func (peer *peer) serveFormerProcess(ctx context.Context, connection *connection
 	defer connection.discardAndClose()
 	defer context.AfterFunc(ctx, connection.discardAndClose)()
 	isAnswered := false
-	_ = frameDecoder{reportProgress: func() {}, handleFrame: func(header frameHeader, payload []byte) {
+	_ = frameDecoder{reportProgress: func() {}, handleFrame: func(header frameHeader, payload []byte, _ bool) {
 		if header.source != peer.id || len(payload) == 0 || transport.answerFormerProcess == nil {
 			return
 		}
 		if answer := transport.answerFormerProcess(peer.id, payload); answer != nil && !isAnswered {
 			isAnswered = true
-			connection.writeFrame(frameHeader{source: transport.node, destination: peer.id}, answer)
+			connection.writeFrames(appendFrame(nil, frameHeader{source: transport.node, destination: peer.id}, answer))
 		}
 	}}.decodeStream(connection.stream)
 }

@@ -136,7 +136,7 @@ func (network *testNetwork) startNode(id topology.NodeID, overrides ...func(*Con
 		Credentials: network.openCredentials(id),
 		Emulator:    network.links,
 		Logger:      slog.New(slog.DiscardHandler),
-		Receive: func(from topology.NodeID, payload []byte) {
+		Receive: func(from topology.NodeID, payload []byte, _ bool) {
 			if node := self.Load(); node != nil && payload[0] == requestTag {
 				node.Send(from, append([]byte{responseTag}, payload[1:]...))
 			} else if payload[0] == responseTag {
@@ -219,5 +219,5 @@ func (network *testNetwork) waitUntil(description string, condition func() bool)
 }
 
 func withReceive(receive func(from topology.NodeID, payload []byte)) func(*Config) {
-	return func(nodeConfig *Config) { nodeConfig.Receive = receive }
+	return func(nodeConfig *Config) { nodeConfig.Receive = func(from topology.NodeID, payload []byte, _ bool) { receive(from, payload) } }
 }

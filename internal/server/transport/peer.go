@@ -125,9 +125,7 @@ func (peer *peer) writeFrame(now time.Duration, header frameHeader, payload []by
 		peer.transport.messagesDropped.Add(1)
 		return
 	}
-	frameSize := peer.current.writeFrame(header, payload)
-	peer.transport.messagesSent.Add(1)
-	peer.transport.bytesSent.Add(uint64(frameSize))
+	peer.coalesceFrame(now, peer.current, header, payload)
 }
 
 // expirePendingFrames requires the mutex.
@@ -218,7 +216,10 @@ func (peer *peer) closePermanently() {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	peer.isClosed = true
-	peer.closeConnections((*connection).closeGracefully)
+	peer.closeConnections(func(open *connection) {
+		peer.writeCoalescedFrames(peer.transport.getNow(), open)
+		open.closeGracefully()
+	})
 }
 
 // allowAbsenceLog limits the log records about unresponsive peers. While a cluster starts or is

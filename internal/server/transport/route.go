@@ -40,7 +40,7 @@ const (
 )
 
 // receiveFrame delivers or forwards a payload that arrived from the neighbour sender.
-func (transport *Transport) receiveFrame(now time.Duration, sender *peer, header frameHeader, payload []byte) {
+func (transport *Transport) receiveFrame(now time.Duration, sender *peer, header frameHeader, payload []byte, hasNext bool) {
 	source := transport.getPeer(header.source)
 	if source == nil {
 		return
@@ -64,7 +64,7 @@ func (transport *Transport) receiveFrame(now time.Duration, sender *peer, header
 		}
 	}
 	if header.destination == transport.node {
-		transport.receive(source.id, payload)
+		transport.receive(source.id, payload, hasNext)
 	} else if destination := transport.getPeer(header.destination); destination != nil {
 		transport.routeFrame(now, destination, frameHeader{source: source.id, destination: destination.id, flags: header.flags & flagLinkFailed}, payload)
 	}

@@ -33,8 +33,8 @@ type Config struct {
 	Emulator *emulation.Table
 	Logger   *slog.Logger
 	// Receive is called concurrently, from one goroutine per connection. It may block, which applies
-	// back-pressure. The payload is valid only during the call.
-	Receive func(from topology.NodeID, payload []byte)
+	// back-pressure. The payload is valid only during the call. If hasNext is set, another call normally follows at once.
+	Receive func(from topology.NodeID, payload []byte, hasNext bool)
 	// ReportDisconnect, unless nil, is called when the other end has closed a peer's last connection,
 	// after that connection's last Receive.
 	ReportDisconnect func(peer topology.NodeID)
@@ -50,7 +50,7 @@ type Config struct {
 
 // Counters are cumulative since New.
 type Counters struct {
-	// MessagesSent counts every frame, including bare acknowledgements and relayed frames.
+	// MessagesSent counts writes of one or more frames, including bare acknowledgements and relayed frames.
 	MessagesSent uint64
 	BytesSent    uint64
 	// MessagesRelayed counts the frames that this node relayed between two other sites.
@@ -68,7 +68,7 @@ type Transport struct {
 	credentials      *credentials.Store
 	emulator         *emulation.Table
 	logger           *slog.Logger
-	receive          func(from topology.NodeID, payload []byte)
+	receive          func(from topology.NodeID, payload []byte, hasNext bool)
 	reportDisconnect func(peer topology.NodeID)
 
 	process             processID
@@ -270,11 +270,11 @@ func (transport *Transport) runTimers() {
 func (transport *Transport) readConnection(sender *peer, connection *connection) {
 	err := frameDecoder{
 		reportProgress: sender.recordProgress,
-		handleFrame: func(header frameHeader, payload []byte) {
+		handleFrame: func(header frameHeader, payload []byte, hasNext bool) {
 			now := transport.getNow()
 			sender.beginDelivery(now, connection, header)
 			if len(payload) > 0 {
-				transport.receiveFrame(now, sender, header, payload)
+				transport.receiveFrame(now, sender, header, payload, hasNext)
 			}
 			sender.deliveryCount.Add(-1)
 		},

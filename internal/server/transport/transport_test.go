@@ -217,7 +217,7 @@ func TestMisconfiguredPeerIsRefused(t *testing.T) {
 			for id := range topology.NodeID(2) {
 				network.startNode(id, func(nodeConfig *Config) {
 					nodeConfig.Logger = slog.New(slog.NewTextHandler(&log, nil))
-					nodeConfig.Receive = func(topology.NodeID, []byte) { t.Error("a payload was delivered") }
+					nodeConfig.Receive = func(topology.NodeID, []byte, bool) { t.Error("a payload was delivered") }
 					if id == testCase.misconfiguredNode {
 						testCase.misconfigure(network, nodeConfig)
 					}
