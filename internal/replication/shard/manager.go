@@ -236,6 +236,9 @@ func (m *ReplicaManager) GetNextDeadline() time.Duration {
 		if r.hasElectionTimer() {
 			deadline = min(deadline, r.election.deadline)
 		}
+		if r.supervisor != nil {
+			deadline = r.supervisor.getAppendDeadline(deadline)
+		}
 		if r.download != nil && r.download.nextRequestAt > m.clock {
 			deadline = min(deadline, r.download.nextRequestAt)
 		}

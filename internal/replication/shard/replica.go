@@ -104,7 +104,12 @@ func (r *replica) sendRaftMessage(to group.MemberID, message *raftMessage) {
 	switch message.Type {
 	case raftnode.Append:
 		r.limitAppend(message)
+		if r.supervisor != nil {
+			r.supervisor.sendAppend(r.supervisor.getFollower(to), message)
+			return
+		}
 	case raftnode.Heartbeat:
+		r.supervisor.sendDeferredAppend(r.supervisor.getFollower(to))
 		message.LogTerm, message.Index = r.raft.GetTermAt(message.Commit), uint64(r.manager.now)
 		message.Health = &nodeHealth{Latency: r.supervisor.getFollower(to).writes.getCurrentSummary()}
 	case raftnode.HeartbeatResponse:
@@ -154,6 +159,7 @@ func (r *replica) runTimers(isTick bool) {
 		r.repeatVoteRequests()
 	}
 	if r.supervisor != nil {
+		r.supervisor.sendDueAppends()
 		r.supervisor.measureLatencies()
 	}
 	if isTick && r.supervisor != nil {

@@ -78,7 +78,7 @@ func (s *supervisor) measureLatencies() {
 	s.ownWrites.recordProgress(r.manager.clock, ownIndex, lastIndex)
 	s.commits.recordProgress(r.manager.clock, min(r.raft.GetCommit(), ownIndex), lastIndex)
 	for _, member := range s.followerList {
-		member.writes.recordProgress(r.manager.clock, member.match, lastIndex)
+		member.writes.recordProgress(r.manager.clock, member.match, member.deferred.getSentIndex(lastIndex))
 	}
 }
 

@@ -29,6 +29,9 @@ type supervisor struct {
 	stalledTicks       int
 	ownWrites, commits latencyMeter
 	healthyTicks       int
+	// primary was the first voter to acknowledge primaryIndex, or is 0: see third_copy.go.
+	primary      group.MemberID
+	primaryIndex uint64
 
 	handOverTarget   group.MemberID // 0 if there is no hand-over.
 	handOverDeadline time.Duration
@@ -49,6 +52,8 @@ type logIndexes struct {
 }
 
 type follower struct {
+	id           group.MemberID
+	deferred     deferredAppend
 	lastResponse time.Duration
 	// lastProgress is when the follower last had the whole log, or had synced or fetched more of it. Responses
 	// alone do not show that its disk works.
@@ -93,7 +98,7 @@ func (s *supervisor) findPendingChange() {
 // getFollower starts a member's timeouts at the first call for it.
 func (s *supervisor) getFollower(id group.MemberID) *follower {
 	if s.followers[id] == nil {
-		s.followers[id] = &follower{lastResponse: s.replica.manager.clock, lastProgress: s.replica.manager.clock, assumedMatch: s.replica.raft.GetCompacted().Index}
+		s.followers[id] = &follower{id: id, lastResponse: s.replica.manager.clock, lastProgress: s.replica.manager.clock, assumedMatch: s.replica.raft.GetCompacted().Index}
 		s.followerList = append(s.followerList, s.followers[id])
 	}
 	return s.followers[id]
@@ -156,6 +161,7 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 		isRedundant := message.Index > s.durableIndex && sender.match >= s.durableIndex
 		if message.Index > sender.match {
 			sender.match, sender.lastProgress = message.Index, r.manager.clock
+			s.recordAcknowledgement(from, message.Index)
 			if from == s.handOverTarget {
 				s.resetHandOverTimer() // It has yet to sync its campaign.
 			}

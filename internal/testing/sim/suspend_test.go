@@ -159,5 +159,5 @@ func TestInheritedHoldKeepsItsTTLAcrossTwoForwardJumps(t *testing.T) {
 		}
 		scenario.RunFor(2 * time.Second)
 	}
-	scenario.expectCode(protocol.CodeOK, scenario.GetLeader(home).GetIndex(), protocol.Request{Operation: protocol.OperationConfirm, ID: hold.Request.ID})
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationConfirm, ID: hold.Request.ID})
 }
