@@ -74,3 +74,29 @@ Shares of the nodes' CPU with the concurrent copy, from one `perf record` each:
 
 [thread-count.md](thread-count.md) has the work on the scheduler and its monitor.
 [applying-entries.md](applying-entries.md) has the work on batches.
+
+## What separates the on-sale from `57ca07e`
+
+In three alternating runs of the full `onsale-15`, `57ca07e` had an ordinary p99 of 3.77, 4.70 and 3.76 ms at 604 to 635 µs per response, and `1c12b4f3` 5.63, 5.31 and 5.60 at 719 to 749.
+Variants of the latter ran for 5 s each, three times in turn, on an idle 32-core virtual machine. They were switches for this measurement only, and none is safe as it was written.
+
+| A flush is | [Third copy](third-copy.md) | p50, ms | p99, ms | CPU, µs | Write requests to the device per response, with cache flushes |
+| --- | --- | --- | --- | --- | --- |
+| **Two synced writes** | At once | 2.83–3.01 | 5.76, 5.47, 5.63 | 738–769 | 6.3–6.7 |
+| | **Merged** | 2.94–3.25 | 5.66, 5.92, 6.56 | 678–702 | 5.9–6.2 |
+| One synced write, without the copy | At once | 2.33–2.43 | 4.67, 4.86, 5.18 | 780–808 | 4.0–4.1 |
+| | Merged | 2.11–2.45 | 4.29, 4.61, 5.05 | 657–700 | 3.6–3.9 |
+| Two writes, and then one asynchronous `fdatasync` | At once | 2.65–2.91 | 5.76, 5.47, 5.86 | 785–816 | 5.0–5.3 |
+| | Merged | 2.70–2.96 | 5.54, 6.05, 5.95 | 697–723 | 4.5–4.7 |
+| The same in blocking calls | At once | 2.83–3.31 | 5.50, 5.18, 10.9 | 1,011–1,028 | 4.3–4.9 |
+| Two writes to tmpfs | Merged | 1.56–1.67 | 4.19, 3.57, 3.71 | 710–739 | 0 |
+
+The copy of the frame thus costs about 0.7 ms of the p99 by itself, and 1.3 ms beside a merged third copy. That is most of the gap in waits, and the third copy is over half of the gap in CPU. The busiest core used 4.3 to 5.0 CPU-seconds
+per run, and the median one 1.5 to 1.8. The disk has one queue, so that core presumably takes every interrupt and runs the kernel's sync workers.
+
+**Wrong guess: the two writes could share one cache flush.** That saves a fifth of the requests and no time, so the slots were not moved into the segments.
+
+**One write per flush cannot keep both guarantees.** A power loss may [garble every block of a write](torn-blocks.md), and so may damage after the acknowledgement. With one contiguous write the two disks are identical, whatever the
+frame contains. Recovery would have to drop a damaged frame silently, or call a torn one damaged and need an operator after a power loss. The second write stays.
+
+Even without a disk the p99 is 3.6 to 4.2 ms, so half of `ac715e8`'s 7.3 is out of reach on this machine. The profile of `light-load` is flat: system calls have 44%, and the Go scheduler 17%.

@@ -56,7 +56,7 @@ This code is only in `57ca07e`. Its figures predate the second synced write of e
 
 | Mechanism | Gain | Why not |
 | --- | --- | --- |
-| [Deferred third copy](third-copy.md) | 8 to 15% of the CPU, and no lower p99 | A vouch after two dead machines would lose up to 0.5 s more |
+| [Deferred third copy](third-copy.md) | 8 to 15% of the CPU, and no lower p99 | A vouch after two dead machines would lose up to 0.5 s more. A version with a lag of 10 ms was added later |
 | [Idle shards](replication-cost.md) | 8 packets a second instead of 40 | Witness reports and the canary need ticks, and a failover takes 0.8 s |
 | [`io_uring`](frozen-file-systems.md) | Perhaps a quarter of the CPU | It did not repeat an interrupted write or order `wal.bounds`, and Docker denies it |
 | [Small batches wait for the commit](flush-pacing.md) | None over the pacer, with two followers | The pacer has the release's fixes |

@@ -1,6 +1,6 @@
 # Appending to both followers, or batching the third copy
 
-The code of the deferred third copy is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted).
+The code of the second attempt is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted). [The third](#the-third-attempt-which-is-kept) is in use.
 
 ## Problem
 
@@ -29,7 +29,7 @@ the last follower's log too short to win an election.
 The guess was a third fewer fsyncs. But a node's three replicas already share one log, so most of the
 third copy's writes were riding on a flush that happened anyway.
 
-## The second attempt, which is kept
+## The second attempt
 
 Two things were wrong with the first. At about 100 batches a second, 20 ms merges only two. And in a site of three nodes every packet and fsync is
 already shared, unlike in a ring of 40. The third copy now waits for the next heartbeat, whose packets it shares, as one merged append.
@@ -53,3 +53,28 @@ heartbeat interval.
   above the commits' now gets every batch.
 - **The planned gap lengthened every election timeout to 350 ms**, since the roles alternate. Each message now names the primary, and a follower
   discounts that gap. The primary also campaigns first, because it has the longest log.
+
+## The third attempt, which is kept
+
+The merge dropped the second attempt because the third copy lagged by a heartbeat or more. This one limits the slower follower to 100 appends a second, with a credit of five. It needs no hedge timer,
+no ring order and no change to elections, since no gap exceeds 10 ms. The primary is whichever voter last acknowledged an entry first.
+
+Three alternating runs on an idle 32-core virtual machine, before the credit was added. Waits are in ms, and the rest is per response.
+
+| Load | Interval | Ordinary p50 | p99 | CPU, µs | Packets |
+| --- | --- | --- | --- | --- | --- |
+| `onsale-15` for 5 s | None | 3.01, 2.83, 2.96 | 5.76, 5.47, 5.63 | 738, 769, 759 | 4.0 |
+| | **10 ms** | 2.99, 2.94, 3.25 | 5.66, 5.92, 6.56 | 685, 678, 702 | 3.0 |
+| | 30 ms | 2.93, 2.85, 2.93 | 5.79, 5.79, 5.63 | 645, 658, 666 | 2.8 |
+| `record-burst-15` at 19,500 attempts/s for 4 s, without reads or faults, and with holds of 2 s | None | 4.45, 4.54, 4.13 | 12.5, 11.5, 10.2 | 543, 534, 540 | 2.7 |
+| | **10 ms** | 4.35, 3.90, 3.84 | 11.3, 9.54, 8.83 | 481, 489, 482 | 2.0 |
+| `light-load` at 4,000/s for 3 s, with three nodes and the generator on four cores | None | 2.22, 1.86, 2.32 | 5.21, 4.09, 5.38 | 541, 532, 549 | 3.9 |
+| | **10 ms** | 1.80, 1.94, 1.81 | 4.16, 4.83, 3.81 | 474, 475, 489 | 2.9 |
+
+The host withheld 6 CPU-seconds around the run with 6.56. So the rule saves a tenth of the CPU and a quarter of the packets. It shortens the waits where the CPU is the limit, and not where the disk is.
+30 ms would save 4% more, and triple the cost of a stalled primary.
+
+**Wrong guess: a third fewer appends would relieve the on-sale's one disk.** Synced writes fell only from 2.5 to 2.25 per response. Each node is nearly always flushing, so it merely flushes smaller frames.
+
+**Without the credit, `TestSlownessCreatesNoPackets` failed.** At 30 batches a second, some appends were merged, which took the worst node's ratio of slow to healthy packets from 1.18 to 1.26. So light a load has little
+to save, and with the credit it keeps the faster of two followers.

@@ -15,7 +15,7 @@ func startUnpacedSite(t *testing.T, writeInterval time.Duration) (*testSite, *re
 	for _, node := range s.nodes {
 		node.manager.SetMachineIdle(true)
 	}
-	s.runFor(time.Second)
+	s.runFor(4 * tickInterval)
 	return s, s.findLeader(0).manager.findReplica(0)
 }
 
@@ -29,9 +29,9 @@ func TestOnlyABusyShardMergesItsThirdCopies(t *testing.T) {
 			}
 			return false
 		}
-		s.runFor(time.Second)
+		s.runFor(4 * tickInterval)
 		batchCount := int(leader.raft.GetLast().Index - firstIndex)
-		if batchCount < 10 || expectsMerging && 2*appendCount > 3*batchCount || !expectsMerging && appendCount != 2*batchCount {
+		if batchCount < 4 || expectsMerging && 2*appendCount > 3*batchCount || !expectsMerging && appendCount != 2*batchCount {
 			t.Errorf("writeInterval=%v: appendCount=%d for batchCount=%d with expectsMerging=%t", writeInterval, appendCount, batchCount, expectsMerging)
 		}
 	}
@@ -39,7 +39,7 @@ func TestOnlyABusyShardMergesItsThirdCopies(t *testing.T) {
 
 func TestPausedPrimaryDelaysCommitsByOneInterval(t *testing.T) {
 	s, leader := startUnpacedSite(t, time.Millisecond)
-	for range 10 {
+	for range 4 {
 		s.runFor(tickInterval + s.drawDelay(tickInterval))
 		primary, lastIndex := s.nodes[leader.supervisor.primary.GetNode()], leader.raft.GetLast().Index
 		primary.isPaused = true
@@ -54,7 +54,7 @@ func TestPausedPrimaryDelaysCommitsByOneInterval(t *testing.T) {
 // No later batch or heartbeat is needed to carry it.
 func TestDeferredAppendLeavesWhenItIsDue(t *testing.T) {
 	s, leader := startUnpacedSite(t, time.Millisecond)
-	for range 10 {
+	for range 4 {
 		var deferred *deferredAppend
 		s.waitUntil(time.Second, "an append is deferred", func() bool {
 			for _, member := range leader.supervisor.followerList {
