@@ -227,7 +227,12 @@ func TestEveryRecordLogDamaged(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		s := startSiteWithLongLog(t)
 		s.runFor(time.Duration(seed) * 7 * time.Millisecond)
-		for index, node := range s.nodes {
+		// Two repairs suffice only for voters that hold the last commit, so the follower that lags is the donor.
+		nodes := slices.Clone(s.nodes)
+		if nodes[0].manager.findReplica(0).supervisor.primary.GetNode() == nodes[2].id {
+			nodes[1], nodes[2] = nodes[2], nodes[1]
+		}
+		for index, node := range nodes {
 			node.kill()
 			node.fs.FlipBit(formatRecordsName(0, 0), int64(index+1)*disk.BlockSize+9, 0)
 		}
@@ -240,14 +245,14 @@ func TestEveryRecordLogDamaged(t *testing.T) {
 			t.Fatal("the shard has a leader without an intact disk")
 		}
 		quarantined, repaired := formatRecordsName(0, 0)+storage.QuarantineInfix+"-1", getRepairedName(0)
-		for index, node := range s.nodes[:2] {
+		for index, node := range nodes[:2] {
 			node.copyFile(quarantined, repaired)
 			node.copyFile(formatRecordsName(0, 0)+".tail"+storage.QuarantineInfix+"-1", repaired+".tail")
 			if node.restartWith(node.fs); node.manager.findReplica(0).raft.GetLast().Index > 0 {
 				t.Fatal("the node has restored a log that is still damaged")
 			}
 			offset := int64(index+1) * disk.BlockSize
-			node.writeFileAt(repaired, s.nodes[2].readFile(quarantined)[offset:][:disk.BlockSize], offset)
+			node.writeFileAt(repaired, nodes[2].readFile(quarantined)[offset:][:disk.BlockSize], offset)
 			node.restartWithCrash(s.random.IntN(60), seed%2 == 0)
 		}
 		s.requireSteadyState(15 * time.Second) // It looks up every acknowledged write.
