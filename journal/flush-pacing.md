@@ -136,7 +136,5 @@ Plain HTTP makes 1.11 fsyncs per response instead of 0.73, since followers no lo
 The pacer's threshold of 40% load came from one-core machines. On two-core machines that were 65% busy, a confirm had a p50 of 18 ms and a p99 of 60, against the bare job's 7 and 21. A paced commit waits up to 8 ms at the leader and
 again at a follower, which would explain that. In the simulator's `onsale-15`, the p99 with and without pacing was 7.9 and 4.7 ms on one core per node, 8.5 and 6.6 on 0.35, equal on 0.25, and 15.5 and 18.3 on 0.18.
 
-A node now paces only below half an idle core, or an eighth of the cores up to four. That is 50% load on one core, 75% on two and 87% on four to 32.
-
-**Its gain on real machines is not measured.** Three nodes and their load on four cores of an idle machine, at 4,000 grants/s, had a p99 of 3.68, 4.80 and 4.61 ms with the pacer allowed, and 4.16, 4.83 and 3.81 without.
-Their fsyncs per response were equal too, so that disk's jitter probably stayed below the pacer's threshold.
+**Wrong guess: the pacer is what doubles the floor.** On 80 two-core machines at 100,000 attempts/s, one run with a threshold of 85% had an ordinary p99 of 104 ms against 109 and 117, and a confirm's p50 was 11.2 against 11.6
+and 12.8. It made 0.85 fsyncs per response instead of 0.45, and took 8% more CPU. The threshold stays, and the rest of the distance to the floor is unexplained.

@@ -53,14 +53,23 @@ silent connection is not closed at once (see [link-failures.md](link-failures.md
 
 ## Coalescing between sites
 
-On [200 machines](record-on-sale.md#separate-machines), most packets between sites carry one small message. The commit "Try coalescing the frames of a busy link between sites" lets such a connection write once per 16th of its round trip,
-and gives the frames of one read a single iteration of the receiver's loop. A frame after a pause leaves at once. Three alternating runs of `record-burst-15` at 19,500 attempts/s for 4 s, without reads or faults, on an idle 32-core machine:
+On [200 machines](record-on-sale.md#separate-machines), most packets between sites carry one small message. Such a connection can write only once per 16th of its round trip,
+and the frames of one read share an iteration of the receiver's loop. A frame after a pause leaves at once. Three alternating runs of `record-burst-15` at 19,500 attempts/s for 4 s, without reads or faults, on an idle 32-core machine:
 
 | | Ordinary p99, ms | With seats, p99 | Hot p99 | CPU per response, µs | Packets |
 | --- | --- | --- | --- | --- | --- |
-| **Each frame at once** | 11.3, 9.54, 8.83 | 88.6, 87.0, 88.1 | 123, 120, 121 | 481, 489, 482 | 1.95, 2.04, 2.06 |
+| Each frame at once | 11.3, 9.54, 8.83 | 88.6, 87.0, 88.1 | 123, 120, 121 | 481, 489, 482 | 1.95, 2.04, 2.06 |
 | Coalesced | 9.60, 9.73, 11.6 | 93.2, 92.7, 93.2 | 133, 133, 130 | 459, 472, 463 | 1.68, 1.68, 1.59 |
 
-It saves 4% of the CPU and 18% of the packets, and adds 5 to 10% to the p99 of attempts that need another site. The wait is the main number, so it was removed. It was not run behind a tunnel, where a packet costs more.
+It saves 4% of the CPU and 18% of the packets, and adds 5 to 10% to the p99 of attempts that need another site. So it does not pay on an idle machine.
+
+On 80 busy two-core machines at 100,000 attempts/s, where a tunnel makes packets dearer, it ran only together with the [merged third copy](third-copy.md), and once:
+
+| | Ordinary p99, ms | With seats, p99 | Packets per response |
+| --- | --- | --- | --- |
+| Neither, in two runs | 109, 117 | 293, 303 | 1.82 |
+| Both | 88 | 272 | 1.38 |
+
+**It is therefore on only while the machine is busy**, by the [pacer's](flush-pacing.md) measure. That condition was added after these runs, and its own part of the gain is unknown.
 
 **Wrong guess: it would save fsyncs too.** They stayed at 1.1 to 1.3 per response.

@@ -30,7 +30,7 @@ func readCPUSeconds() (busySeconds, idleSeconds float64, err error) {
 	return (user + system + irq + softIRQ + steal) / ticksPerSecond, (idle + ioWait + nice) / ticksPerSecond, err
 }
 
-// reportMachineLoad tells the replicas whether the machine has CPU to spare, until the node stops.
+// reportMachineLoad tells the replicas and the transport whether the machine has CPU to spare, until the node stops.
 func (node *Node) reportMachineLoad() {
 	ticker := time.NewTicker(loadSampleInterval)
 	defer ticker.Stop()
@@ -43,6 +43,7 @@ func (node *Node) reportMachineLoad() {
 		busySeconds, idleSeconds := busy-previousBusy, idle-previousIdle
 		isIdle := busySeconds < maxIdleUtilization*(busySeconds+idleSeconds) || idleSeconds >= minIdleCores*loadSampleInterval.Seconds()
 		previousBusy, previousIdle = busy, idle
+		node.transport.SetMachineIdle(isIdle)
 		node.runOnLoop(func() { node.engine.GetReplicaManager().SetMachineIdle(isIdle) })
 		select {
 		case <-ticker.C:

@@ -2,8 +2,8 @@ package transport
 
 import "time"
 
-// A connection to another site makes at most one write per fraction of its round trip. The frames of a busy link thus share
-// packets, wake-ups and the receiver's commits, and a frame after a pause leaves at once. journal/peer-transport.md has the measurements.
+// On a busy machine, a connection to another site makes at most one write per fraction of its round trip. Its frames thus
+// share packets and the receiver's wake-ups, and a frame after a pause leaves at once. journal/peer-transport.md has the measurements.
 const (
 	writesPerRoundTrip = 16
 	// maxWriteInterval keeps a round trip that queueing has inflated from adding to it.
@@ -21,12 +21,16 @@ type coalescer struct {
 	timer       *time.Timer
 }
 
+// SetMachineIdle says whether the machine has CPU to spare, as is assumed at first. Coalescing would then only add to the waits.
+func (transport *Transport) SetMachineIdle(isIdle bool) { transport.isMachineBusy.Store(!isIdle) }
+
 // getWriteInterval requires the mutex.
 func (peer *peer) getWriteInterval() time.Duration {
-	if interval := peer.roundTrip / writesPerRoundTrip; interval >= minWriteInterval && peer.site != peer.transport.ownSite {
-		return min(interval, maxWriteInterval)
+	interval := peer.roundTrip / writesPerRoundTrip
+	if interval < minWriteInterval || peer.site == peer.transport.ownSite || !peer.transport.isMachineBusy.Load() {
+		return 0
 	}
-	return 0
+	return min(interval, maxWriteInterval)
 }
 
 // coalesceFrame requires the mutex.

@@ -219,5 +219,7 @@ func (network *testNetwork) waitUntil(description string, condition func() bool)
 }
 
 func withReceive(receive func(from topology.NodeID, payload []byte)) func(*Config) {
-	return func(nodeConfig *Config) { nodeConfig.Receive = func(from topology.NodeID, payload []byte, _ bool) { receive(from, payload) } }
+	return func(nodeConfig *Config) {
+		nodeConfig.Receive = func(from topology.NodeID, payload []byte, _ bool) { receive(from, payload) }
+	}
 }

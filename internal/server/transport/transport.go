@@ -85,6 +85,7 @@ type Transport struct {
 	layout  atomic.Pointer[layout]
 	// hasDialledGateways is set by the first message to another site.
 	hasDialledGateways atomic.Bool
+	isMachineBusy      atomic.Bool
 	// absenceLogLimiter is shared by the peers that have never been connected, and timeoutLogLimiter by the others.
 	absenceLogLimiter, timeoutLogLimiter *rate.Limiter
 	redialLimiter, verificationLimiter   *rate.Limiter
