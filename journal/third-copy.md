@@ -74,6 +74,11 @@ Three alternating runs on an idle 32-core virtual machine, before the credit was
 The host withheld 6 CPU-seconds around the run with 6.56. So the rule saves a tenth of the CPU and a quarter of the packets. It shortens the waits where the CPU is the limit, and not where the disk is.
 30 ms would save 4% more, and triple the cost of a stalled primary.
 
+With the credit, three alternating pairs of the full `onsale-15` had p99s of 20.6, 16.9 and 6.11 ms before, and 10.9, 9.92 and 5.47 after. The host withheld 56, 54 and 5 CPU-seconds from the former and 15, 16 and 0.4
+from the latter, so they compare no waits. In the quiet pair a response took 758 and 680 µs, and 3.96 and 3.05 packets. Slow disks and one-core nodes were only simulated.
+
+**Cost:** a follower lags more often when a site stops. The [repair of damaged logs](../docs/runbook.md#damaged-disks) then needs all three voters, unless it starts with the two that hold the last commit.
+
 **Wrong guess: a third fewer appends would relieve the on-sale's one disk.** Synced writes fell only from 2.5 to 2.25 per response. Each node is nearly always flushing, so it merely flushes smaller frames.
 
 **Without the credit, `TestSlownessCreatesNoPackets` failed.** At 30 batches a second, some appends were merged, which took the worst node's ratio of slow to healthy packets from 1.18 to 1.26. So light a load has little
