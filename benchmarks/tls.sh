@@ -19,19 +19,23 @@ cat >"$directory/workload.json" <<'JSON'
 {"name": "tls", "seed": 1, "cluster": {"sites": 1, "nodes_per_site": 3},
  "pools": [{"count": 400, "limit": 60000}], "duration_s": 5, "streams": [{"rate": 10000}]}
 JSON
-"$escrowd" init --dir "$directory/cluster" --base-port "${BASE_PORT:-26000}" site=127.0.0.1,127.0.0.2,127.0.0.3 >/dev/null
-cp "$directory/cluster/cluster.toml" "$directory/cluster/tls.toml"
-sed '/^\[security\]/,/^$/d' "$directory/cluster/tls.toml" >"$directory/cluster/plaintext.toml"
+base_port=${BASE_PORT:-26000}
 
 for mode in plaintext tls; do
-  config=(--config "$directory/cluster/$mode.toml")
+  cluster=$directory/$mode
+  "$escrowd" init --dir "$cluster" --base-port "$base_port" site=127.0.0.1,127.0.0.2,127.0.0.3 >/dev/null
+  url_flags=(--url "https://127.0.0.1:$base_port" --ca-file "$cluster/credentials/ca.pem")
+  if [[ $mode == plaintext ]]; then
+    sed -i '/^\[security\]/,/^$/d' "$cluster/cluster.toml"
+    url_flags=(--url "http://127.0.0.1:$base_port")
+  fi
   for node in site-0 site-1 site-2; do
-    "$escrowd" serve "${config[@]}" --node "$node" --data-dir "$directory/$mode-$node" --watermark-dir "$directory" --log-level error &
+    "$escrowd" serve --config "$cluster/cluster.toml" --node "$node" --data-dir "$cluster/$node" --watermark-dir "$cluster" --log-level error &
     node_pids+=($!)
   done
-  sleep 2
+  cluster_flags=(--config "$cluster/cluster.toml" --token-file "$cluster/private/admin.token")
+  "$escrowd" cluster bootstrap "${cluster_flags[@]}" "${url_flags[@]}" >/dev/null
   echo "$mode"
-  "$escrowd" bench "$directory/workload.json" "${config[@]}" --token-file "$directory/cluster/private/admin.token" "$@" 2>&1 |
-    grep -E '^(WAIT|ordinary shows|Per answer|Verdict|Error)'
+  "$escrowd" bench "$directory/workload.json" "${cluster_flags[@]}" "$@" 2>&1 | grep -E '^(WAIT|ordinary shows|Per answer|Verdict|Error)'
   stop_nodes
 done

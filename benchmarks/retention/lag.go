@@ -45,7 +45,7 @@ func (bed *testbed) followFeeds(ctx context.Context, consumers []consumer, actio
 	return errors.Join(err, group.Wait())
 }
 
-// measureLag grants every attempt, so that each is an event.
+// measureLag grants every attempt, so that each is an event. The pool's creation is one more.
 func (bed *testbed) measureLag(ctx context.Context) error {
 	const pool = "unlimited"
 	consumers, eventCount := make([]consumer, len(bed.clients)), 0
@@ -59,8 +59,8 @@ func (bed *testbed) measureLag(ctx context.Context) error {
 		fmt.Printf("site %d: %d events, at most %v behind\n", siteIndex, current.eventCount, current.maxLag.Round(time.Millisecond))
 		eventCount += current.eventCount
 	}
-	if err == nil && eventCount != *attemptCount {
-		return fmt.Errorf("eventCount=%d, expected %d", eventCount, *attemptCount)
+	if expectedCount := *attemptCount + 1; err == nil && eventCount != expectedCount {
+		return fmt.Errorf("eventCount=%d, expected %d", eventCount, expectedCount)
 	}
 	return err
 }
