@@ -55,7 +55,7 @@ The ordinary p99 is near a step: 0.1 to 1% of those attempts wait for another si
 
 **The hot show misses the sales target, in its add-ons.** Alone on 40 shards per site, it sold 99.7% of the ideal counter's seats, but 58% of its add-ons. The counter sells out
 in 54 ms. A cart needs the add-on's rights from another site and then from another broker, and meanwhile later single requests take its section's seats: the p50 of carts with
-seats is 135 ms, and that of single requests 51. A cart's claim becomes exclusive only after an epoch. Making it exclusive at once while its other pools have plenty is untried.
+seats is 135 ms, and that of single requests 51. A cart's claim becomes exclusive only after an epoch. [A reservation of the cart's seats](small-pool-policy.md#a-hot-shows-add-ons) repaired that in a prototype.
 That run also visited 26 million waiters for 329,000 requests, since each advance of a pool scans all of its own.
 
 ## Real processes
