@@ -54,3 +54,19 @@ in two sites of 100 nodes on ten hosts each, for 20 s, one seed. Each cell has t
 - **At deep saturation nearly all were timeouts**, since no follower is fast enough for a yield.
 - **Wrong guess:** that the longer timeout was useless. At 0.35 cores it alone only took 80 elections to 73, and it was dropped until the last column was run.
 - The price is a failover of up to 0.8 s for a leader that fails within seconds of a long stall. Real machines have not been measured with either change.
+
+## The first yield of a stable site
+
+`TestSaturatedBrokersCauseFewRepeats` failed after unrelated changes, at 11.4 messages per response against a limit of 7.8. **Wrong guess:** a regression.
+Each of three builds failed one seed of 16, and the excess grew with the number of elections.
+
+The factor of six applied only after a leader had changed. So a saturated broker, at 120 to 260 ms, still yielded to a follower at 35 to 105 ms. That follower then
+stalled for over 700 ms and was deposed. The factor now also applies if the successor's upper quartile is at least 25 ms. That threshold was not varied.
+
+| Seeds 1 to 16 | Messages; 3.6 unsaturated | Elections | Ordinary p99, s |
+| --- | --- | --- | --- |
+| Before | 3.94–8.13 | 0–9 | 2.4–6.8 |
+| No yields for a high median at all | 3.94–4.01 | 0 | 2.4–2.5 |
+| **Six times the latency of a successor at 25 ms or more** | 3.94–4.01 | 0 | 2.4–2.5 |
+
+The price: if its followers take 25 ms or more, a host that really is two to six times slower keeps its shards 15 s longer. Only the simulator has measured this change.

@@ -18,6 +18,8 @@ const (
 	severeFactor          = 6
 	severeLatency         = 75 * time.Millisecond
 	mildConfirmationDelay = 15 * time.Second
+	// A successor with loadedSuccessorLatency is saturated too, so mildConfirmationDelay applies even if the leaders are stable.
+	loadedSuccessorLatency = 25 * time.Millisecond
 	// backoffConfirmationDelay spaces the yields of a shard that overloads whichever node leads it.
 	backoffConfirmationDelay = 2 * time.Second
 	// A site's leaders are stable after stablePeriod without a change. Changes within incidentDuration count as one, so
@@ -66,8 +68,9 @@ func (m *ReplicaManager) ReportLeaderChange() {
 func (s *supervisor) getConfirmationDelay(candidate *follower) time.Duration {
 	m, isBackingOff := s.replica.manager, candidate.health.IsBackingOff
 	isUnstable := m.clock >= m.leaderChanges.unstableFrom && m.clock < m.leaderChanges.unstableUntil
+	latency := candidate.getLatency().UpperQuartile
 	switch {
-	case (isUnstable || isBackingOff) && s.getOwnMedianLatency() < max(severeLatency, severeFactor*candidate.getLatency().UpperQuartile):
+	case (isUnstable || isBackingOff || latency >= loadedSuccessorLatency) && s.getOwnMedianLatency() < max(severeLatency, severeFactor*latency):
 		return mildConfirmationDelay
 	case isBackingOff:
 		return backoffConfirmationDelay

@@ -279,13 +279,24 @@ func TestUnstableSiteKeepsALeaderThatIsAFewTimesSlower(t *testing.T) {
 		scenario.Kill(3)
 		scenario.RunFor(time.Second)
 		scenario.runHashedGrants(3 * time.Second)
-		electionCount := scenario.countElections()
-		for _, id := range scenario.ListSiteNodes(0) {
-			scenario.SetDiskLatency(id, 22*time.Millisecond)
-		}
-		scenario.runHashedGrants(2 * time.Second)
-		scenario.SetCPUStalls(0, 120*time.Millisecond, 30*time.Millisecond)
-		scenario.runHashedGrants(6 * time.Second)
-		scenario.require(scenario.countElections() == electionCount, "electionCount=%d, expected 0", scenario.countElections()-electionCount)
+		scenario.requireNoYieldToSlowFollowers(22 * time.Millisecond)
 	})
+}
+
+func TestStableSiteDoesNotYieldToALoadedFollower(t *testing.T) {
+	runSeeds(t, *slownessSeedCount, func(t *testing.T, seed uint64) {
+		newSlownessScenario(t, seed, 6).requireNoYieldToSlowFollowers(30 * time.Millisecond)
+	})
+}
+
+// requireNoYieldToSlowFollowers gives every node diskLatency, and makes node 0 a few times slower than that.
+func (scenario *scenario) requireNoYieldToSlowFollowers(diskLatency time.Duration) {
+	electionCount := scenario.countElections()
+	for _, id := range scenario.ListSiteNodes(0) {
+		scenario.SetDiskLatency(id, diskLatency)
+	}
+	scenario.runHashedGrants(2 * time.Second)
+	scenario.SetCPUStalls(0, 120*time.Millisecond, 30*time.Millisecond)
+	scenario.runHashedGrants(6 * time.Second)
+	scenario.require(scenario.countElections() == electionCount, "electionCount=%d, expected 0", scenario.countElections()-electionCount)
 }
