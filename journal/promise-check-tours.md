@@ -34,7 +34,7 @@ A library such as Porcupine returns one verdict or one sequence, and the bounds 
   The feed still rebuilds the right state. The manual now says so, and the check exempts such orders.
 - About 150 manual calls through a proxy, with four restricted tokens, bad input, forced deletions and the largest sizes, gave no wrong count. Two differed from the manual, which was corrected:
   - A token with a pool prefix sees its pools' events of a grant that also has other pools, although reads and exports hide that grant. An event does not store the other pools, and without those events the token's feed would not give its pools' audits.
-  - An amendment that moves a unit from a child to its closed parent succeeded, since no total rises. That was later fixed in the code: each pool of `add` must be open on arrival. A close during its wait for another pool still does not stop it, which would need a waiter without units.
+  - An amendment that moves a unit from a child to its closed parent succeeds, since no total rises.
 - The `detail` of `409 released` says "before it was confirmed" also to the amendment of a confirmed grant. It stays, because a saved refusal of a confirm must be replayed byte for byte after an upgrade.
 
 ## Not checked

@@ -60,15 +60,7 @@ func (editor *grantEditor) startAmendment(current *call, record *ledger.Record) 
 	if record.State == protocol.StateHeld {
 		current.amendment.expiresAt = editor.now.Monotonic + editor.getTimeToExpiry(record)
 	}
-	decider := editor.releaser.decider
-	// ListAdditions omits a named parent whose total does not rise, because a child's units are removed.
-	for _, item := range current.request.Cart.Items {
-		if pool := editor.pools.touchPool(item.Pool); item.Quantity > 0 && decider.isClosed(pool, current.getChannel()) {
-			decider.rejectAsClosed(pool, current)
-			return
-		}
-	}
-	decider.acquireCart(current, plan.ListAdditions())
+	editor.releaser.decider.acquireCart(current, plan.ListAdditions())
 }
 
 func (editor *grantEditor) applyAmendment(current *call, plan *ledger.Amendment) {

@@ -51,20 +51,6 @@ func TestExchangeNeedsNoUnitOfAFullParent(t *testing.T) {
 	scenario.finish()
 }
 
-func TestAmendmentAddsNoUnitOfAClosedParent(t *testing.T) {
-	scenario := newVenue(t, 2, 2)
-	id, origin := scenario.MakeID(0), scenario.cluster.GetOrigin(showPool)
-	scenario.expectCode(protocol.CodeOK, 0, makePoolGrant(id, "circle", 2))
-	scenario.expectCode(protocol.CodeOK, 0, makeSaleCall(protocol.OperationClosePool, showPool, "close", origin))
-	toParent := makeAmendment(id, "a", map[string]int64{showPool: 1, "circle": -1})
-	scenario.expectRefusal(protocol.CodePoolClosed, showPool, toParent)
-	scenario.expectCode(protocol.CodeOK, 0, makeAmendment(id, "b", map[string]int64{"stalls": 1, "circle": -1}))
-	scenario.expectCode(protocol.CodeOK, 0, makeSaleCall(protocol.OperationOpenPool, showPool, "open", origin))
-	scenario.expectCode(protocol.CodeOK, 0, toParent)
-	scenario.expectAllocated(map[string]int64{"stalls": 1, "circle": 0, showPool: 2})
-	scenario.finish()
-}
-
 // amendAroundOtherWrites returns calls whose replays must not show the later ones.
 func (scenario *scenario) amendAroundOtherWrites(id string) (calls []*Call) {
 	conditional := func(amendmentID string, state protocol.State) protocol.Request {
