@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
@@ -117,4 +118,27 @@ func readFiles(t *testing.T, fs *disk.MemoryFS) map[string][]byte {
 		t.Fatalf("the disk has no files, err=%v", listErr)
 	}
 	return files
+}
+
+// The witness is down, so the vouch waits for WitnessTimeout. At that time the other voter's last response is too old.
+func TestPendingVouchSurvivesOnlyABriefLackOfResponses(t *testing.T) {
+	t.Parallel()
+	for _, isBrief := range []bool{true, false} {
+		scenario := newScenario(t, Config{ShardCounts: []int{4}}, 9000)
+		scenario.RunFor(3 * time.Second)
+		scenario.Kill(1)
+		scenario.Kill(3)
+		scenario.Crash(0)
+		scenario.Start(0)
+		scenario.RunFor(time.Second)
+		heal := scenario.Partition(initialVoters[:1])
+		err := scenario.Vouch(0, 0)
+		scenario.require(err == nil, "vouch error=%v", err)
+		if scenario.RunFor(recovery.WitnessTimeout + recovery.MaxResponseAge/4); !isBrief {
+			scenario.RunFor(recovery.MaxResponseAge)
+		}
+		heal()
+		scenario.RunFor(progressDelay)
+		scenario.require(scenario.hasLeadership(0) == isBrief, "hasLeadership=%t, expected %t", !isBrief, isBrief)
+	}
 }
