@@ -9,10 +9,11 @@ type Mark uint8
 const (
 	// MarkDamaged: the node has dropped damaged data, or a file is missing.
 	MarkDamaged Mark = 1 << iota
-	// MarkOld: the disk is behind its watermark, or the shard has halted on it.
+	// MarkOld: the disk is behind its watermark, or the shard has halted on it and nothing suggests that it only lags.
 	MarkOld
 	// MarkSuspected: another shard has halted on this data directory, or the disk is known to lack only an election.
-	// An idle shard's latest disks do, after it has had a leader on restored ones. Or the member has recovered on another disk.
+	// An idle shard's latest disks do, after it has had a leader on restored ones. Or the member has recovered on another disk,
+	// or the shard has halted on a disk that may only lag.
 	MarkSuspected
 	// MarkCopied: the files are copies, so the originals may have had later writes.
 	MarkCopied

@@ -145,8 +145,8 @@ func (r *replica) markHaltedDirectory() {
 	}
 }
 
-// mayOnlyLag reports whether a halt is no sign that this disk was restored. Empty disks explain the halt if all the others
-// are, and the start has marked a disk that is behind its watermark.
+// mayOnlyLag reports whether a halt is no sign that this disk was restored. Empty disks explain the halt if all the other
+// responding voters have one, and the start has marked a disk that is behind its watermark.
 func (r *replica) mayOnlyLag() bool {
 	return r.recovery.FindLongestLog(r.recovery.HasResponded).Index == 0 || r.manager.loadWatermark(r.shard).Member == r.id
 }
