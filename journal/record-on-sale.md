@@ -175,3 +175,9 @@ One audit began while other load machines still waited for responses, and its ru
 `record-30m-15` ran on `1c12b4f3` with 7,500 attempts and 75,000 reads a second, on 16 cores of a machine whose other half compiled and simulated. It passed every check, with 13.5 million attempts and 228 failures.
 The data directories grew steadily to 6.5 GB in all, and no node had over 372 MiB resident. Of the attempts, 92% were refused, and a response still cost 6.4 rebalancing messages:
 at this rate a sold-out section's leases expire between two attempts of a site, so the refusals' p50 is 41 ms and their p90 191.
+
+## The second run on 200 machines
+
+[The manual](../docs/performance.md#the-record-on-sale) has the figures of `d54ec3c0`. Against the first run, on other and noisier hosts, the p99 with seats at 300,000 attempts/s fell from 2,179 to 317 ms.
+Beside 100,000 reads/s it fell from 1,171 to 285, and the incomplete statuses from half to 1.4%. At the full load a response cost 136 µs instead of 186, and the p99 was 33 s instead of 73.
+The hosts differ too much to assign those gains to single changes. Even at the full load the busiest node averaged one core, so the next step is a second event loop per node, or [fewer messages](small-pool-policy.md).

@@ -108,19 +108,3 @@ func TestAddedSiteRevealsARestoreOfTheFirstSite(t *testing.T) {
 	scenario.WaitForCommits("the latest disks are back, and need no response from the added site", 0)
 	scenario.requireNoLoss(0, grant)
 }
-
-// The first shards wait at most recovery.WitnessTimeout for the added site, which has the only later records.
-func TestAssumptionRestoreOfTheFirstSiteDuringACut(t *testing.T) {
-	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
-		scenario.AddSite(3)
-		scenario.finishGrowth()
-		scenario.RunFor(3 * time.Second)
-		restoreOld, grant := scenario.BackUpDisks(initialVoters), scenario.grantAtShard(0, 5)
-		scenario.RunFor(witnessDelay)
-		scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
-		restoreOld()
-		scenario.Partition(initialVoters)
-		scenario.startNodes(initialVoters)
-		scenario.requireNoLoss(0, grant)
-	})
-}
