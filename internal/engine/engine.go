@@ -101,7 +101,7 @@ func New(config Config) (*Engine, error) {
 		Cluster: config.Cluster, Node: config.Node, FS: config.FS, Executor: config.Executor,
 		Random: config.Random, Logger: config.Logger, Send: engine.packets.addReplication, Tuning: config.Tuning,
 		OpenWatermarks: config.OpenWatermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
-		Retention: ledger.Retention{},
+		Retention: ledger.Retention{}, GetClusterVersion: engine.GetClusterVersion,
 	})
 	if err != nil {
 		return nil, err
@@ -278,6 +278,7 @@ func (engine *Engine) advanceReplicas() error {
 		started, err := allocator.New(engine.now, allocator.Config{
 			Cluster: engine.config.Cluster, Log: leadership, Records: leadership, RecordLog: leadership, Network: network{engine}, ShardClock: engine.shardClocks[leadership.GetShard()],
 			Random: engine.config.Random, Logger: engine.config.Logger, Counters: &engine.counters, ServingMapVersion: engine.servingMapVersion,
+			GetClusterVersion: engine.GetClusterVersion,
 		})
 		if err != nil {
 			return err

@@ -9,8 +9,11 @@ type Version uint8
 // VersionRange is the inclusive range of versions that a build can read and write.
 type VersionRange struct{ Min, Max Version }
 
+// Version9 gates the formats that a build of version 8 would misread. docs/formats.md lists them.
+const Version9 Version = 9
+
 // SupportedVersions is the range of this build.
-var SupportedVersions = VersionRange{Min: 8, Max: 8}
+var SupportedVersions = VersionRange{Min: 8, Max: 9}
 
 // CanJoin reports whether a build with this range can run at clusterVersion.
 func (versions VersionRange) CanJoin(clusterVersion Version) bool {

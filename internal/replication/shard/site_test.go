@@ -14,6 +14,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/escrowd/escrowd/internal/replication/recovery"
@@ -253,7 +254,8 @@ func (n *testNode) getConfig() Config {
 		fs = timedFS{n.fs, n.births}
 	}
 	return Config{
-		Cluster: s.cluster, Node: n.id, FS: fs, Executor: n, Random: s.random, Tuning: s.tuning,
+		GetClusterVersion: func() protocol.Version { return protocol.SupportedVersions.Max },
+		Cluster:           s.cluster, Node: n.id, FS: fs, Executor: n, Random: s.random, Tuning: s.tuning,
 		OpenWatermarks:  n.watermarks.Open,
 		ReadIncarnation: readTestIncarnation, RankRow: rankTestRow, Retention: testRetention{},
 		Logger: slog.New(handler).With("node", n.id),
