@@ -13,14 +13,17 @@ import (
 
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/tools/devcluster"
+	"github.com/escrowd/escrowd/tests/promisecheck/scenario"
 )
 
 // releaseCommits are by disk format. The test needs a clone that has them.
-var releaseCommits = map[int]string{1: "0bc6e99", 2: "8ae7aad", 3: "35de010", 5: "ac715e8"}
+var releaseCommits = map[int]string{1: "0bc6e99", 2: "8ae7aad", 3: "35de010", 5: "ac715e8", 6: previousRelease}
 
 const (
-	siteCount    = 3
-	nodesPerSite = 3
+	// previousRelease is the release from which this build promises a rolling upgrade.
+	previousRelease = "121a5fa5"
+	siteCount       = 3
+	nodesPerSite    = 3
 )
 
 func buildRelease(t *testing.T, commit string) (binary string) {
@@ -89,6 +92,17 @@ func TestLoadedDirectoriesOfEveryReleaseSurviveKillsDuringTheUpgrade(t *testing.
 			shop.checkReplays()
 			shop.checkTotals("the audits", shop.waitForBalancedAudits(), pools)
 			shop.checkTotals("the feeds", shop.sumFeeds(), pools)
+		})
+	}
+}
+
+func TestPreviousReleaseUpgradesAndRollsBackUnderLoad(t *testing.T) {
+	t.Parallel()
+	options := makeScenarioOptions(buildRelease(t, previousRelease), sourceOverlay{t: t}.buildBinary())
+	for _, upgrade := range []scenario.Scenario{scenario.RollingUpgrade, scenario.SettlementDuringUpgrade} {
+		t.Run(upgrade.Name, func(t *testing.T) {
+			t.Parallel()
+			executeScenario(t, upgrade, options)
 		})
 	}
 }

@@ -15,10 +15,21 @@ import (
 )
 
 func buildScenarioOptions(t *testing.T, gateVersion protocol.Version) scenario.Options {
-	return scenario.Options{
-		Binary: sourceOverlay{t: t}.buildBinary(), NextBinary: buildNextRelease(t, gateVersion),
-		Seed: 1, OrdersPerSecond: 200, ProgressTimeout: 10 * time.Second,
+	return makeScenarioOptions(sourceOverlay{t: t}.buildBinary(), buildNextRelease(t, gateVersion))
+}
+
+func makeScenarioOptions(binary, nextBinary string) scenario.Options {
+	return scenario.Options{Binary: binary, NextBinary: nextBinary, Seed: 1, OrdersPerSecond: 200, ProgressTimeout: 10 * time.Second}
+}
+
+// executeScenario fails the test at any violation.
+func executeScenario(t *testing.T, upgrade scenario.Scenario, options scenario.Options) (directory string) {
+	directory = t.TempDir()
+	report, err := upgrade.Execute(t.Context(), directory, options)
+	if t.Log(report); err != nil || len(report.Violations) > 0 {
+		t.Fatalf("err=%v violation_count=%d", err, len(report.Violations))
 	}
+	return directory
 }
 
 func hasLogged(t *testing.T, directory, fragment string) bool {
@@ -29,11 +40,7 @@ func hasLogged(t *testing.T, directory, fragment string) bool {
 
 func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
-	report, err := scenario.RollingUpgrade.Execute(t.Context(), directory, buildScenarioOptions(t, nextVersion))
-	if t.Log(report); err != nil || len(report.Violations) > 0 {
-		t.Fatalf("err=%v violation_count=%d", err, len(report.Violations))
-	}
+	directory := executeScenario(t, scenario.RollingUpgrade, buildScenarioOptions(t, nextVersion))
 	if !hasLogged(t, directory, newRowLogLine) {
 		t.Error("no node has loaded the gated row, so the finalization did not enable it")
 	}

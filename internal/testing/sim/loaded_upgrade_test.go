@@ -2,9 +2,11 @@ package sim
 
 import (
 	"archive/zip"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -21,12 +23,13 @@ type storedResponse struct {
 	Response protocol.Response
 }
 
-// The simulators of commits 0bc6e99, 8ae7aad, 35de010 and ac715e8 wrote the fixtures, with checkpoints, and killed every node under
+// The simulators of commits 0bc6e99, 8ae7aad, 35de010, ac715e8 and 121a5fa5 wrote the fixtures, with checkpoints, and killed every node under
 // load. They hold grants, holds, refusals, confirms, releases, cancels and adjustments, and 200 free units of showPool.
-// That of format 5 also has expiries and saved refusals.
+// That of format 5 also has expiries and saved refusals. That of format 6, whose nodes were idle, adds extensions, carts,
+// choices, parents, amendments, off-site copies and a deleted pool.
 func TestLoadedDirectoriesReplayEveryResponse(t *testing.T) {
 	t.Parallel()
-	for _, format := range []int{1, 2, 3, 5} {
+	for _, format := range []int{1, 2, 3, 5, 6} {
 		t.Run(fmt.Sprint("format=", format), func(t *testing.T) {
 			runSeeds(t, 8, func(t *testing.T, seed uint64) { upgradeAndReplay(t, format, seed) })
 		})
@@ -54,7 +57,9 @@ func loadDirectories(t *testing.T, format int, seed uint64) (*scenario, []stored
 	for _, stored := range responses {
 		scenario.oversell.recordRequest(stored.Request)
 	}
-	scenario.oversell.recordRequest(protocol.Request{Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 1200})
+	for pool, limit := range map[string]int64{showPool: 1200, "front": 30, "back": 300, "parking": 100} {
+		scenario.oversell.recordRequest(protocol.Request{Operation: protocol.OperationCreatePool, Pool: pool, Quantity: limit})
+	}
 	return scenario, responses
 }
 
@@ -100,7 +105,7 @@ func upgradeAndReplay(t *testing.T, format int, seed uint64) {
 		for index, call := range calls {
 			actual, expected := call.Response, responses[index].Response
 			actual.Routing, actual.GrantState = protocol.Routing{}, 0 // These headers describe the present.
-			scenario.require(actual == expected, "%v has response=%+v, expected %+v", call, actual, expected)
+			scenario.require(reflect.DeepEqual(actual, expected), "%v has response=%+v, expected %+v", call, actual, expected)
 		}
 		for _, node := range nodes {
 			scenario.require(scenario.nodes[node].process.engine.GetReplicaManager().GetCounters().Rebuilds == 0, "node %s found damage", formatID(node))
@@ -123,7 +128,7 @@ func (scenario *scenario) verifyFeedOfStoredResponses(responses []storedResponse
 	scenario.readFeedsToEnd()
 	for _, stored := range responses {
 		if request := stored.Request; request.Operation == protocol.OperationGrant && stored.Response.Code != protocol.CodeIDConflict {
-			item := getOrAddEntry(scenario.feed.items, feedItemKey{request.ID, request.Pool})
+			item := getOrAddEntry(scenario.feed.items, feedItemKey{request.ID, cmp.Or(stored.Response.Grant.Pool, request.ListItems()[0].Pool)})
 			scenario.require(item.isGranted == (stored.Response.Code == protocol.CodeOK), "stored=%+v has state=%+v in the feed", stored, *item)
 		}
 	}

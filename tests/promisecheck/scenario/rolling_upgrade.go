@@ -10,6 +10,9 @@ import (
 // RollingUpgrade moves a cluster from Options.Binary to Options.NextBinary, which supports a higher cluster version.
 var RollingUpgrade = Scenario{Name: "rolling-upgrade", sites: twoSites, script: upgradeWithoutStop}
 
+// SettlementDuringUpgrade loses a site while Options.Binary and Options.NextBinary are mixed, and rolls back after the settlement.
+var SettlementDuringUpgrade = Scenario{Name: "settlement-during-upgrade", sites: twoSites, script: settleDuringUpgrade}
+
 func upgradeWithoutStop(run *run) {
 	oldBinary, nextBinary := run.options.Binary, run.options.NextBinary
 	run.startLoad()
@@ -42,6 +45,26 @@ func upgradeWithoutStop(run *run) {
 	run.expectError(run.deployment.WaitForExit(run.getNode("iad-1")), "but this build supports versions=")
 	run.startOnBinary(nextBinary, "iad-1")
 	run.recorder.AddEvent(record.Available, availableSince, "")
+}
+
+func settleDuringUpgrade(run *run) {
+	oldBinary, nextBinary := run.options.Binary, run.options.NextBinary
+	run.startLoadWithRemoteWrites()
+	run.restartOnBinary(nextBinary, "fra-0", "iad-0", "iad-1")
+	run.expectProgressFor(saleCycleDuration)
+
+	// The commands and two of the new machines run the next build, on empty disks.
+	run.killNodes(initialVoters...)
+	run.applyToNodes("swap the machine of", run.deployment.SwapMachine, stopped, initialVoters)
+	run.requireSuccess(run.deployment.SetBinary(oldBinary))
+	run.startNodes("fra-0")
+	run.requireSuccess(run.deployment.SetBinary(nextBinary))
+	run.recoverAndSettle("fra", "--site", "fra")
+
+	run.restartOnBinary(oldBinary, "fra-1", "fra-2", "iad-0", "iad-1")
+	run.expectProgress()
+	run.restartOnBinary(nextBinary, run.listNodes(running)...)
+	run.requireSuccess(run.finalizeUpgrade())
 }
 
 func (run *run) restartOnBinary(binary string, names ...string) {

@@ -20,7 +20,7 @@ import (
 // Options configures the run of a scenario.
 type Options struct {
 	Binary, OldBinary string
-	// NextBinary is used only by RollingUpgrade.
+	// NextBinary is used only by RollingUpgrade and SettlementDuringUpgrade.
 	NextBinary string
 	Seed       uint64
 	// RoundCount is the length of the random scenarios.
