@@ -73,8 +73,8 @@ func (engine *Engine) readEvents(leader *leader, caller allocator.Caller, query 
 				respondWithPage(page, err)
 			})
 		}
-		if keys := collector.ListLookupKeys(); err == nil && len(keys) > 0 {
-			leadership.ReadRecordVersions(keys, buildPage)
+		if err == nil {
+			collector.ReadVersions(ledger.RecordReader{ReadVersions: leadership.ReadRecordVersions, Scan: leadership.ScanRecords}, buildPage)
 		} else {
 			buildPage(nil, err)
 		}

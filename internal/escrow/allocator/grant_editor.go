@@ -38,6 +38,8 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 	case operation == protocol.OperationExpire:
 		if remaining := editor.getTimeToExpiry(&record); remaining <= 0 {
 			editor.releaser.releaseUnits(current, &record, record.Remaining)
+		} else if record.DeadlineMillis == 0 {
+			editor.ledger.SaveDeadline(id, &record)
 		} else {
 			editor.postponedExpiries.Set(id, editor.now.Monotonic+remaining)
 		}

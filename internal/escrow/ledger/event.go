@@ -85,10 +85,7 @@ func (c *EventCollector) addEvent(event *protocol.Event) (isAdded bool) {
 // HasPassedPurge reports whether the page omits a purged event, which is right only if the rows were current.
 func (c *EventCollector) HasPassedPurge() bool { return c.hasPassedPurge }
 
-// ListLookupKeys returns the keys whose records BuildPage needs.
-func (c *EventCollector) ListLookupKeys() []string { return c.lookupKeys }
-
-// BuildPage takes the offset after the last added record, and the versions of the lookup keys, newest first.
+// BuildPage takes the offset after the last added record, and the result of ReadVersions.
 func (c *EventCollector) BuildPage(endOffset int64, versions map[string][]recordlog.Record) (*protocol.EventPage, error) {
 	page := &protocol.EventPage{Encoded: make([]byte, 0, c.byteCount), NextPosition: getFirstPosition(endOffset)}
 	if failpoint.IsEnabled("cursor_skips_rest_of_cart") {

@@ -77,7 +77,7 @@ func (c *EventCollector) completeEvent(event *protocol.Event, versions map[strin
 		event.IsUnverified = true
 		return err
 	}
-	// A cancel or an expiry needs the version before it, which is among the last three. Any version names the pool of a release.
+	// A cancel or an expiry needs the version before it. Any version of the same grant names the pool of a release.
 	grants := versions[event.GrantID]
 	index := slices.IndexFunc(grants, func(version recordlog.Record) bool { return version.Offset < offset })
 	isPrevious := index >= 0
@@ -86,16 +86,12 @@ func (c *EventCollector) completeEvent(event *protocol.Event, versions map[strin
 	}
 	var grant Record
 	if index >= 0 {
-		header, body, err := splitRecord(grants[index].Value)
-		if err == nil {
-			err = grant.decode(&header, body)
-		}
-		if err != nil {
+		if grant, err = decodeVersion(grants[index]); err != nil {
 			return err
 		}
 	}
-	switch event.Pool = grant.Pool; {
-	case !grant.PredatesHeaders || c.freed.findPool([]byte(grant.Pool)).isFreed:
+	switch event.Pool = grant.GetFirstItem().Pool; {
+	case !grant.PredatesHeaders || c.freed.findPool([]byte(event.Pool)).isFreed:
 		event.Type = protocol.EventNone // The id has been forgotten, and perhaps used again.
 	case event.Type != protocol.EventReleased:
 		event.Quantity = grant.Remaining
@@ -103,6 +99,14 @@ func (c *EventCollector) completeEvent(event *protocol.Event, versions map[strin
 		grant.describeGrant(event)
 	}
 	return nil
+}
+
+func decodeVersion(version recordlog.Record) (record Record, err error) {
+	header, body, err := splitRecord(version.Value)
+	if err == nil {
+		err = record.decode(&header, body)
+	}
+	return record, err
 }
 
 // IsHeaderlessIncrease reports whether the versions of GetIncreaseKey show a raise that was applied without an event.

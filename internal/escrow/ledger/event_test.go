@@ -44,7 +44,7 @@ func (store *loggedStore) readEvents(t rapid.TB, limit int) (events []protocol.E
 	for ; GetEventOffset(position) < store.log.GetLength(); store.executor.Drain() {
 		collector := NewEventCollector(store.rows, position, limit)
 		store.log.Scan(GetEventOffset(position), 0, collector.AddRecord, func(endOffset int64, _ error) {
-			store.log.ReadVersions(collector.ListLookupKeys(), func(versions map[string][]recordlog.Record, _ error) {
+			collector.ReadVersions(RecordReader{store.log.ReadVersions, store.log.Scan}, func(versions map[string][]recordlog.Record, _ error) {
 				page, err := collector.BuildPage(endOffset, versions)
 				if err != nil || page.NextPosition <= position {
 					t.Fatalf("position=%d: page=%+v, error=%v", position, page, err)

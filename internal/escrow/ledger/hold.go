@@ -120,6 +120,15 @@ func (ledger *Ledger) Extend(id, extensionID string, record *Record, expiresAtMi
 	ledger.putChange(id, record, change{eventType: protocol.EventExtended, id: extensionID})
 }
 
+// SaveDeadline moves the popped row of a hold from before format 6 to its deadline. That row precedes all later
+// holds, so each new leader would otherwise read its record again before it expires any of them.
+func (ledger *Ledger) SaveDeadline(id string, record *Record) {
+	ledger.RemoveHold(id, record)
+	record.DeadlineMillis = record.GetDeadlineMillis()
+	ledger.AddHold(id, record)
+	ledger.PutRecord(id, record)
+}
+
 // GetExtension returns the saved result of an extension id.
 func (ledger *Ledger) GetExtension(grantID, extensionID string, grant *Record) (extension ExtensionRecord, found bool, err error) {
 	found, err = ledger.decodeDependentRecord(getExtensionKey(grantID, extensionID), grant, &extension)

@@ -29,8 +29,9 @@ type Feed struct {
 	backend      *poolview.MapTracker
 	ownSiteIndex int
 
-	mutex sync.Mutex
-	reads map[readKey]*shardRead
+	mutex          sync.Mutex
+	reads          map[readKey]*shardRead
+	verifiedRaises map[raiseKey]protocol.Code
 }
 
 // Query selects a page.
@@ -65,7 +66,7 @@ type Page struct {
 
 // New returns a feed that sends nothing until it is read.
 func New(backend poolview.Backend, ownSiteIndex int) *Feed {
-	return &Feed{backend: poolview.NewMapTracker(backend, 0), ownSiteIndex: ownSiteIndex, reads: map[readKey]*shardRead{}}
+	return &Feed{backend: poolview.NewMapTracker(backend, 0), ownSiteIndex: ownSiteIndex, reads: map[readKey]*shardRead{}, verifiedRaises: map[raiseKey]protocol.Code{}}
 }
 
 // ReadPage returns the events after the query's cursor, ErrInvalidCursor or ErrEndUnknown. Closing stop ends the wait early.

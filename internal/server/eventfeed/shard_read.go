@@ -103,8 +103,8 @@ func (feed *Feed) decodeResponse(read *shardRead, response *protocol.Response) {
 		return
 	}
 	read.events, read.nextPosition, read.hasMore = events[:0], page.NextPosition, page.HasMore
-	for index := range events {
-		switch code := feed.verifyEvent(&events[index]); code {
+	for index, code := range feed.verifyEvents(events) {
+		switch code {
 		case protocol.CodeOK:
 			read.events = append(read.events, events[index])
 		case protocol.CodeGrantNotFound:
@@ -113,14 +113,4 @@ func (feed *Feed) decodeResponse(read *shardRead, response *protocol.Response) {
 			return
 		}
 	}
-}
-
-func (feed *Feed) verifyEvent(event *protocol.Event) protocol.Code {
-	if !event.IsUnverified {
-		return protocol.CodeOK
-	}
-	request := protocol.Request{Operation: protocol.OperationVerifyRaise, ID: event.ChangeID, Pool: event.Pool, Query: &protocol.Query{Claim: event.Claim}}
-	responses, completed := make([]protocol.Response, 1), make(chan int, 1)
-	feed.backend.Submit([]protocol.Request{request}, responses, completed)
-	return responses[<-completed].Code
 }
