@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,12 +15,7 @@ import (
 )
 
 const (
-	// bootstrapRecordName is the file beside the configuration that holds the id of the cluster that has been created.
-	// Nodes on unmounted directories cannot know that.
-	bootstrapRecordName = "bootstrapped"
-	// bootstrapChecksumSuffix names a separate file, because earlier commands compare the whole record with the id.
-	bootstrapChecksumSuffix = ".checksum"
-	bootstrapPollInterval   = 200 * time.Millisecond
+	bootstrapPollInterval = 200 * time.Millisecond
 	// bootstrapStepTimeout is too short for a reboot, before which the nodes' watermarks refuse an unmounted directory.
 	bootstrapStepTimeout = 3 * time.Second
 )
@@ -39,9 +31,9 @@ func addBootstrapCommand(group *cobra.Command, flags *remoteFlags) {
 The command waits up to --timeout for every node of the configuration, and returns when all shards have been created. It needs to
 reach only one node. On a cluster that has been bootstrapped it changes nothing.
 
-It records its success in the file "` + bootstrapRecordName + `" beside --config, and from then on creates only added shards, once
-all initial ones serve. Where it has no such record, it would create a second, empty cluster if every data directory were
-unmounted, so run it once.`
+It records its success in the file "` + config.BootstrapRecordName + `" beside --config, and from then on creates only added shards, once
+all initial ones serve. Copy that file to the nodes, beside their configuration. They then refuse to create a second, empty
+cluster on unmounted data directories, whoever asks.`
 	command.Flags().StringVar(&configPath, "config", config.FileName, "cluster configuration file, beside which the success is recorded")
 	command.PreRun = func(*cobra.Command, []string) { flags.waitsForStart = true }
 }
@@ -51,8 +43,8 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 	if err != nil {
 		return status, err
 	}
-	recordPath := filepath.Join(filepath.Dir(configPath), bootstrapRecordName)
-	switch isRecorded, err := mayRecordCluster(recordPath, cluster.ID); {
+	recordPath := filepath.Join(filepath.Dir(configPath), config.BootstrapRecordName)
+	switch isRecorded, err := config.MayRecordCluster(recordPath, cluster.ID); {
 	case err != nil:
 		return status, err
 	case isRecorded:
@@ -65,34 +57,12 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 	if recordErr == nil && file.Cluster.ID != cluster.ID {
 		recordErr = fmt.Errorf("--config=%q describes another cluster", configPath)
 	} else if recordErr == nil {
-		recordErr = writeBootstrapRecord(recordPath, cluster.ID)
+		recordErr = config.WriteBootstrapRecord(recordPath, cluster.ID)
 	}
 	if recordErr != nil {
 		remote.command.PrintErrf("The bootstrap is not recorded, so never repeat it on unmounted directories: %v\n", recordErr)
 	}
 	return status, nil
-}
-
-func writeBootstrapRecord(recordPath, clusterID string) error {
-	if err := config.ReplaceFile(recordPath, []byte(clusterID), 0o644); err != nil {
-		return err
-	}
-	return config.ReplaceFile(recordPath+bootstrapChecksumSuffix, []byte(formatIDChecksum(clusterID)), 0o644)
-}
-
-func formatIDChecksum(clusterID string) string {
-	return fmt.Sprintf("crc32=%08x", crc32.ChecksumIEEE([]byte(strings.TrimSpace(clusterID))))
-}
-
-// mayRecordCluster is false only if recordPath does not exist, or is the intact record of a cluster other than clusterID.
-func mayRecordCluster(recordPath, clusterID string) (bool, error) {
-	if _, err := os.Lstat(recordPath); errors.Is(err, os.ErrNotExist) { // A symbolic link's target may be unmounted.
-		return false, nil
-	}
-	content, err := config.ReadText(recordPath)
-	checksum, _ := config.ReadText(recordPath + bootstrapChecksumSuffix) // Without it, the record counts as damaged.
-	recordedID := strings.TrimSpace(string(content))
-	return recordedID == strings.TrimSpace(clusterID) || strings.TrimSpace(string(checksum)) != formatIDChecksum(recordedID), err
 }
 
 // createAddedShards asks for creations only while every initial shard serves, so that none is made on unmounted directories.

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 	"github.com/escrowd/escrowd/internal/tools/devcluster"
@@ -57,24 +58,27 @@ func TestBootstrapCreatesTheShardsOnce(t *testing.T) {
 	checkCommandLine(t, "pool create show 11"+urlFlag, true, "pool_exists")
 	stop()
 
-	if record := string(readTestFile(t, bootstrapRecordName)); record != "listen " {
+	if record := string(readTestFile(t, config.BootstrapRecordName)); record != "listen " {
 		t.Errorf("record=%q, expected only the cluster id, which earlier commands compare it with", record)
 	}
 
 	// After a reboot, only the command's record shows that this directory is the wrong one.
 	stop = startInProcessNode(t, serveLine+" --data-dir unmounted --watermark-dir "+t.TempDir())
 	checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")
+	// A command that runs elsewhere has no record, like any other caller of the API, but the node has one.
+	checkCommandLine(t, "cluster bootstrap --timeout 2s --config elsewhere/cluster.toml"+urlFlag, true, "shardCount=1 shards are pending")
 	// An editor or a deployment tool may have saved the record again.
-	requireNoError(t, os.WriteFile(bootstrapRecordName, fmt.Appendf(nil, "\ufeff%s\r\n", readTestFile(t, bootstrapRecordName)), 0o600))
+	requireNoError(t, os.WriteFile(config.BootstrapRecordName, fmt.Appendf(nil, "\ufeff%s\r\n", readTestFile(t, config.BootstrapRecordName)), 0o600))
 	checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")
 	for _, damaged := range [][]byte{nil, make([]byte, 16)} {
-		requireNoError(t, os.WriteFile(bootstrapRecordName, damaged, 0o600))
+		requireNoError(t, os.WriteFile(config.BootstrapRecordName, damaged, 0o600))
 		checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")
 	}
 	checkCommandLine(t, "pool create show 10 --timeout 1s"+urlFlag, true, "")
 	stop()
 
 	// Without one, the watermark does.
+	requireNoError(t, os.Remove(config.BootstrapRecordName))
 	startInProcessNode(t, serveLine+" --data-dir unmounted")
 	checkCommandLine(t, "cluster bootstrap --timeout 3s --config elsewhere/cluster.toml"+urlFlag, true, "shardCount=1 shards are pending")
 }
@@ -82,7 +86,7 @@ func TestBootstrapCreatesTheShardsOnce(t *testing.T) {
 func TestOnlyAnIntactRecordOfAnotherClusterPermitsABootstrap(t *testing.T) {
 	t.Chdir(t.TempDir())
 	const clusterID, intact = "new", "tickets-1"
-	requireNoError(t, writeBootstrapRecord(bootstrapRecordName, intact))
+	requireNoError(t, config.WriteBootstrapRecord(config.BootstrapRecordName, intact))
 	expectedByContent := map[string]bool{intact: false, clusterID: true}
 	for index := range len(intact) {
 		expectedByContent[intact[:index]] = true
@@ -94,13 +98,13 @@ func TestOnlyAnIntactRecordOfAnotherClusterPermitsABootstrap(t *testing.T) {
 		}
 	}
 	for content, expected := range expectedByContent {
-		requireNoError(t, os.WriteFile(bootstrapRecordName, []byte(content), 0o600))
-		if isRecorded, err := mayRecordCluster(bootstrapRecordName, clusterID); err != nil || isRecorded != expected {
+		requireNoError(t, os.WriteFile(config.BootstrapRecordName, []byte(content), 0o600))
+		if isRecorded, err := config.MayRecordCluster(config.BootstrapRecordName, clusterID); err != nil || isRecorded != expected {
 			t.Errorf("content=%q: isRecorded=%t err=%v, expected %t", content, isRecorded, err, expected)
 		}
 	}
 	requireNoError(t, os.Symlink("unmounted", "link"))
-	if _, err := mayRecordCluster("link", clusterID); err == nil {
+	if _, err := config.MayRecordCluster("link", clusterID); err == nil {
 		t.Error("a dangling symbolic link has err=nil, expected an error")
 	}
 }

@@ -97,6 +97,7 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 		return err
 	}
 	nodeConfig := node.Config{Cluster: file.Cluster, DataDirectory: options.dataDirectory, WatermarkDirectory: options.watermarkDirectory, Logger: logger}
+	nodeConfig.BootstrapRecordPath = filepath.Join(filepath.Dir(options.configPath), config.BootstrapRecordName)
 	if nodeConfig.Node, err = file.FindNode(options.nodeName); err != nil {
 		return err
 	}

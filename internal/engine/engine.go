@@ -31,8 +31,9 @@ type Config struct {
 	Random   *rand.Rand
 	Logger   *slog.Logger
 	Tuning   shard.Tuning
-	// OpenWatermarks is described in shard.Config.
-	OpenWatermarks func(shard.WatermarkFile) ([]byte, error)
+	// OpenWatermarks and AreWatermarksRestorable are described in shard.Config.
+	OpenWatermarks          func(shard.WatermarkFile) ([]byte, error)
+	AreWatermarksRestorable bool
 	// DiskWrittenAt is the time of the last write to FS before this process started, or zero.
 	DiskWrittenAt time.Time
 	// Send transmits a packet, which is valid only during the call.
@@ -101,7 +102,7 @@ func New(config Config) (*Engine, error) {
 		Cluster: config.Cluster, Node: config.Node, FS: config.FS, Executor: config.Executor,
 		Random: config.Random, Logger: config.Logger, Send: engine.packets.addReplication, Tuning: config.Tuning,
 		OpenWatermarks: config.OpenWatermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
-		Retention: ledger.Retention{}, GetClusterVersion: engine.GetClusterVersion,
+		Retention: ledger.Retention{}, AreWatermarksRestorable: config.AreWatermarksRestorable, GetClusterVersion: engine.GetClusterVersion,
 	})
 	if err != nil {
 		return nil, err

@@ -148,6 +148,11 @@ func extractFixture(t *testing.T, archivePath string) (directoryPath string) {
 	if err := os.CopyFS(directoryPath, archive); err != nil {
 		t.Fatal(err)
 	}
+	for _, name := range shard.ListOriginFiles() { // They would mark the extracted files as a copy.
+		if err := os.RemoveAll(filepath.Join(directoryPath, name)); err != nil {
+			t.Fatal(err)
+		}
+	}
 	return directoryPath
 }
 
@@ -158,8 +163,7 @@ func writeFixture(t *testing.T, directoryPath string) {
 		t.Fatal(err)
 	}
 	archive := zip.NewWriter(file)
-	removeErr := os.RemoveAll(filepath.Join(directoryPath, shard.OriginFileName)) // It would mark the extracted files as a copy.
-	if err := errors.Join(removeErr, archive.AddFS(os.DirFS(directoryPath)), archive.Close(), file.Close()); err != nil {
+	if err := errors.Join(archive.AddFS(os.DirFS(directoryPath)), archive.Close(), file.Close()); err != nil {
 		t.Fatal(err)
 	}
 }

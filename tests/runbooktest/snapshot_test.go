@@ -31,8 +31,8 @@ func TestRestoredSnapshotsThatKeepSelling(t *testing.T) {
 
 	f.powerOff(fraNodes...)
 	f.powerOn(fraNodes...)
-	// Like a volume snapshot, this keeps the files' birth times, and leaves no canary that contradicts them.
-	runOnSite("command rsync -a --ignore-times --inplace --delete --exclude='canary*' $node.snapshot/ $node/")
+	// Like a volume snapshot, this keeps the files' birth times, and leaves no file that reveals the restore.
+	runOnSite("command rsync -a --ignore-times --inplace --delete-excluded --exclude='canary*' --exclude=origin $node.snapshot/ $node/")
 	f.links.HealAll()
 	f.runBlock("Power loss")
 	f.waitUntilHealthy()

@@ -23,6 +23,8 @@ type Config struct {
 	// restarts of the process, and must be zeroed whenever it may have missed one. It is no part of FS, and no copy of it
 	// is ever restored. If OpenWatermarks is nil, every start counts as one after a reboot.
 	OpenWatermarks func(WatermarkFile) ([]byte, error)
+	// AreWatermarksRestorable says that a snapshot may cover that memory after all. It then only reveals an old disk, and proves none.
+	AreWatermarksRestorable bool
 	// RankRow defines the indexes of the rows. Followers keep them too, so that any of them can lead at once.
 	RankRow rowtable.RankFunc
 	// ReadIncarnation returns the random number that a shard's rows have held since its creation, or 0, and

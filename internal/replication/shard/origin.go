@@ -12,8 +12,11 @@ import (
 	"github.com/escrowd/escrowd/internal/storage"
 )
 
-// OriginFileName is the file that holds the fileOrigin as of the last start. Without it, a copy counts as the original.
-const OriginFileName = "origin"
+// originFileName is the file that holds the fileOrigin as of the last start.
+const originFileName = "origin"
+
+// ListOriginFiles returns the names of the files that reveal a copy. Without all of them, it counts as the original.
+func ListOriginFiles() []string { return append([]string{originFileName}, restoreMarkerNames...) }
 
 // fileOrigin tells a data directory from a copy of its files, which has the same bytes but other birth times. It cannot
 // see a snapshot of the volume, and restoreMarker.go covers restores that keep the identity file's inode. Each field is 0 if it is unknown.
@@ -54,7 +57,7 @@ func (m *ReplicaManager) findOrigin() (origin fileOrigin, err error) {
 
 // loadOrigin returns the zero value for a new directory, one of an earlier format, and a damaged file.
 func (m *ReplicaManager) loadOrigin() (saved fileOrigin, err error) {
-	data, err := storage.ReadAtomicFile(m.config.FS, OriginFileName)
+	data, err := storage.ReadAtomicFile(m.config.FS, originFileName)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) {
 		return saved, nil
 	}
@@ -69,13 +72,32 @@ func (m *ReplicaManager) markCopiedDirectory() error {
 	saved, loadErr := m.loadOrigin()
 	origin, findErr := m.findOrigin()
 	names, listErr := m.config.FS.List()
-	isCopy, err := origin.isCopyOf(saved), errors.Join(loadErr, findErr, listErr)
-	for _, name := range []string{restoreMarkerName, startRestoreMarkerName} {
-		if err == nil && !isCopy && saved.IdentityBirth != 0 && slices.Contains(names, name) {
-			isCopy, err = isRestoreMarkerRestored(m.config.FS, name)
+	isCopy, hasCanary, err := origin.isCopyOf(saved), false, errors.Join(loadErr, findErr, listErr)
+	for _, name := range restoreMarkerNames {
+		if slices.Contains(names, name) {
+			isRestored, walSequence, readErr := readRestoreMarker(m.config.FS, name)
+			isCopy, hasCanary, err = isCopy || isRestored, true, errors.Join(err, readErr)
+			m.restoreMarker.foundSequence = max(m.restoreMarker.foundSequence, walSequence)
 		}
 	}
-	if m.restoreMarker.isCopy = isCopy; err != nil || !isCopy {
+	// The canaries are created before the origin, so only a restore removes both.
+	if isCopy = isCopy || saved.IdentityBirth != 0 && !hasCanary; err != nil || !isCopy {
+		return err
+	}
+	return m.markCopy()
+}
+
+// markRestoredLog follows the opening of the WAL. It blocks.
+func (m *ReplicaManager) markRestoredLog() error {
+	if m.restoreMarker.isCopy || m.log.wal.GetDurableSequence() >= m.restoreMarker.foundSequence {
+		return nil
+	}
+	return m.markCopy()
+}
+
+func (m *ReplicaManager) markCopy() error {
+	names, err := m.config.FS.List()
+	if m.restoreMarker.isCopy = true; err != nil {
 		return err
 	}
 	m.config.Logger.Warn("the data directory is a copy, so without a watermark it confirms no other disk until it has caught up")
@@ -93,19 +115,19 @@ func (m *ReplicaManager) beginRestoreMarker() (err error) {
 		m.markRecordsOutdated()
 		return nil
 	}
-	if m.restoreMarker.isEnabled, err = m.saveOrigin(); m.restoreMarker.isEnabled {
-		m.finishRestoreMarker(recreateCanaries(m.config.FS))
-	}
+	var restoreMarkerErr error
+	m.restoreMarker.isEnabled, restoreMarkerErr, err = m.saveOrigin(m.log.wal.GetDurableSequence())
+	m.finishRestoreMarker(restoreMarkerErr)
 	return err
 }
 
 // saveOriginOfCopy follows the WAL's first flush, which has saved that the copy's witness records are outdated.
 func (m *ReplicaManager) saveOriginOfCopy() {
 	m.restoreMarker.isWriting = true
+	walSequence := m.log.wal.GetDurableSequence()
 	var restoreMarkerErr error
-	m.config.Executor.Submit(func() error {
-		_, err := m.saveOrigin()
-		restoreMarkerErr = recreateCanaries(m.config.FS)
+	m.config.Executor.Submit(func() (err error) {
+		_, restoreMarkerErr, err = m.saveOrigin(walSequence)
 		return err
 	}, func(err error) {
 		m.setError(err)
@@ -114,16 +136,17 @@ func (m *ReplicaManager) saveOriginOfCopy() {
 	})
 }
 
-// saveOrigin blocks, and uses only Config.FS.
-func (m *ReplicaManager) saveOrigin() (hasBirthTimes bool, err error) {
+// saveOrigin first creates the canaries. It blocks, and uses only Config.FS.
+func (m *ReplicaManager) saveOrigin(walSequence uint64) (hasBirthTimes bool, restoreMarkerErr, err error) {
 	saved, loadErr := m.loadOrigin()
 	origin, findErr := m.findOrigin()
 	if err := errors.Join(loadErr, findErr); err != nil || origin.IdentityBirth == 0 {
-		return false, err
+		return false, nil, err
 	}
+	restoreMarkerErr = recreateCanaries(m.config.FS, walSequence)
 	data, err := binary.Append(nil, binary.LittleEndian, origin)
-	if err != nil || origin == saved {
-		return true, err
+	if err == nil && origin != saved {
+		err = storage.WriteAtomicFile(m.config.FS, originFileName, data)
 	}
-	return true, storage.WriteAtomicFile(m.config.FS, OriginFileName, data)
+	return true, restoreMarkerErr, err
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"maps"
 	"strings"
 	"testing"
@@ -216,4 +217,66 @@ func startTimedSiteWithSpares(t *testing.T, spareCount int) *testSite {
 	s.runFor(2 * time.Second)
 	s.requireSteadyState(0)
 	return s
+}
+
+func TestRestoreThatOmitsTheRevealingFilesIsMarked(t *testing.T) {
+	for name, editBackup := range map[string]func(node *testNode, liveCanaries map[string][]byte){
+		"canaries deleted": func(node *testNode, _ map[string][]byte) {
+			for _, name := range restoreMarkerNames {
+				node.requireNoError(node.fs.Remove(name))
+			}
+		},
+		"canaries kept": func(node *testNode, liveCanaries map[string][]byte) {
+			for name, data := range liveCanaries {
+				node.writeFileAt(name, data, 0)
+			}
+		},
+		"origin omitted": func(node *testNode, _ map[string][]byte) {
+			node.requireNoError(node.fs.Remove("origin"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startTimedSite(t)
+			node := s.nodes[0]
+			backup := node.fs.Clone()
+			s.runFor(3 * restoreMarkerInterval)
+			node.kill()
+			liveCanaries := map[string][]byte{}
+			for _, name := range restoreMarkerNames {
+				liveCanaries[name] = node.readFile(name)
+			}
+			node.crash()
+			node.fs = backup
+			editBackup(node, liveCanaries)
+			for range 2 { // The second start finds the files as the first has left them.
+				node.start()
+				if mark := node.manager.findReplica(0).recovery.GetMark(); mark != recovery.MarkCopied {
+					t.Errorf("mark=%d, expected %d", mark, recovery.MarkCopied)
+				}
+				node.crash()
+			}
+		})
+	}
+}
+
+func TestPowerLossDuringAStartMarksNoCopy(t *testing.T) {
+	s := startTimedSite(t)
+	node := s.nodes[0]
+	for operationCount := range 60 {
+		node.crash()
+		node.fs.HaltAfter(operationCount)
+		_, _ = NewReplicaManager(node.getConfig()) // It fails if the disk has halted.
+		node.fs.Restart()
+		node.crash()
+		for _, name := range restoreMarkerNames { // timedFS does not undo the birth time of a file whose removal was lost.
+			if data := node.readFile(name); len(data) >= 8 {
+				node.births[name] = int64(binary.LittleEndian.Uint64(data))
+			}
+		}
+		node.start()
+		if mark := node.manager.findReplica(0).recovery.GetMark(); mark != 0 {
+			t.Fatalf("operationCount=%d: mark=%d, expected none", operationCount, mark)
+		}
+		s.runFor(300 * time.Millisecond)
+	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -14,49 +15,68 @@ import (
 
 const (
 	// restoreMarkerName is a file that holds its own birth time. It is created anew at each start, and every restoreMarkerInterval while
-	// the WAL grows. A restore puts that content into another inode, whether it creates files or overwrites them.
-	restoreMarkerName     = "canary"
-	restoreMarkerInterval = time.Second
-	restoreMarkerSize     = 16
+	// the WAL grows. A restore puts that content into another inode, whether it creates files or overwrites them. It also holds the WAL's
+	// sequence number, which reveals a restore that leaves this file alone.
+	restoreMarkerName      = "canary"
+	restoreMarkerInterval  = time.Second
+	restoreMarkerFieldSize = 16
 	// startRestoreMarkerName is created only at each start, and synced. A power loss can leave restoreMarkerName empty.
 	startRestoreMarkerName = restoreMarkerName + ".start"
 )
+
+var restoreMarkerNames = []string{restoreMarkerName, startRestoreMarkerName}
 
 // restoreMarker is the state of the file restoreMarkerName.
 type restoreMarker struct {
 	// isEnabled is false on a file system without birth times.
 	isEnabled, isWriting, hasFailed bool
-	// isCopy is set while this file and OriginFileName must still show that the directory is a copy.
+	// isCopy is set while this file and originFileName must still show that the directory is a copy.
 	isCopy bool
 	// offset is the sharedLog's durable offset at the last creation, and nextCreation a ReplicaManager.clock value.
 	offset       int
 	nextCreation time.Duration
+	// foundSequence is the highest WAL sequence number in the canaries of the previous process.
+	foundSequence uint64
 }
 
-func encodeRestoreMarker(birth int64) [restoreMarkerSize]byte {
-	data := binary.LittleEndian.AppendUint64(nil, uint64(birth))
-	return [restoreMarkerSize]byte(binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)))
+// appendRestoreMarkerField appends value and its checksum.
+func appendRestoreMarkerField(data []byte, value uint64) []byte {
+	data = binary.LittleEndian.AppendUint64(data, value)
+	return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data[len(data)-8:]))
 }
 
-// isRestoreMarkerRestored is false for a torn or empty file. The file must exist. It blocks.
-func isRestoreMarkerRestored(fs disk.FS, name string) (bool, error) {
+// readRestoreMarkerField returns 0 for a field that is torn or absent.
+func readRestoreMarkerField(file disk.File, index int64) uint64 {
+	var data [restoreMarkerFieldSize]byte
+	_, err := io.ReadFull(io.NewSectionReader(file, index*restoreMarkerFieldSize, restoreMarkerFieldSize), data[:])
+	if value := binary.LittleEndian.Uint64(data[:]); err == nil && bytes.Equal(data[:], appendRestoreMarkerField(nil, value)) {
+		return value
+	}
+	return 0
+}
+
+// readRestoreMarker reports whether the file is a copy, and the WAL's durable sequence number at its creation. It must exist. It blocks.
+func readRestoreMarker(fs disk.FS, name string) (isRestored bool, walSequence uint64, err error) {
 	file, err := fs.OpenFile(name)
 	if err != nil {
-		return false, err
+		return false, 0, err
 	}
-	var data [restoreMarkerSize]byte
-	_, readErr := io.ReadFull(io.NewSectionReader(file, 0, restoreMarkerSize), data[:])
+	birth, walSequence := int64(readRestoreMarkerField(file, 0)), readRestoreMarkerField(file, 1)
 	times, err := fs.GetFileTimes(name)
-	birth := int64(binary.LittleEndian.Uint64(data[:]))
-	return readErr == nil && data == encodeRestoreMarker(birth) && times.Birth != 0 && times.Birth != birth, errors.Join(err, file.Close())
+	return birth != 0 && times.Birth != 0 && times.Birth != birth, walSequence, errors.Join(err, file.Close())
 }
 
-// recreateCanaries syncs the directory, so that no power loss brings a copy's canaries back.
-func recreateCanaries(fs disk.FS) error {
-	return errors.Join(recreateRestoreMarker(fs, restoreMarkerName), recreateRestoreMarker(fs, startRestoreMarkerName), fs.SyncDirectory())
+// recreateCanaries syncs the directory after each, so that no power loss brings a copy's canaries back, or removes both.
+func recreateCanaries(fs disk.FS, walSequence uint64) error {
+	for _, name := range restoreMarkerNames {
+		if err := errors.Join(recreateRestoreMarker(fs, name, walSequence), fs.SyncDirectory()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func recreateRestoreMarker(fs disk.FS, name string) error {
+func recreateRestoreMarker(fs disk.FS, name string, walSequence uint64) error {
 	if err := fs.Remove(name); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -65,8 +85,8 @@ func recreateRestoreMarker(fs disk.FS, name string) error {
 		return err
 	}
 	times, err := fs.GetFileTimes(name)
-	if data := encodeRestoreMarker(times.Birth); times.Birth != 0 {
-		_, err = file.WriteAt(data[:], 0)
+	if times.Birth != 0 {
+		_, err = file.WriteAt(appendRestoreMarkerField(appendRestoreMarkerField(nil, uint64(times.Birth)), walSequence), 0)
 	}
 	if err == nil && name == startRestoreMarkerName {
 		err = file.Sync()
@@ -84,7 +104,8 @@ func (m *ReplicaManager) advanceRestoreMarker() {
 		m.saveOriginOfCopy()
 	} else if c.isEnabled {
 		c.isWriting, c.offset, c.nextCreation = true, m.log.durableOffset, m.clock+restoreMarkerInterval
-		m.config.Executor.Submit(func() error { return recreateRestoreMarker(fs, restoreMarkerName) }, m.finishRestoreMarker)
+		walSequence := m.log.wal.GetDurableSequence()
+		m.config.Executor.Submit(func() error { return recreateRestoreMarker(fs, restoreMarkerName, walSequence) }, m.finishRestoreMarker)
 	}
 }
 

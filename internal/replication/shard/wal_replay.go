@@ -64,12 +64,13 @@ func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) e
 		m.config.Logger.Error("the WAL is damaged; fetching its suffix from peers", "error", report.Corruption)
 		m.counters.Rebuilds++
 		m.markRecordsOutdated()
+		m.restoreMarker.foundSequence = 0 // The damage explains a shorter WAL.
 	case report.TornTail:
 		m.config.Logger.Warn("dropped an incomplete last write from the WAL")
 	case report.IsTailRestored:
 		m.config.Logger.Warn("restored an incomplete or damaged last write of the WAL from its copy")
 	}
-	return nil
+	return m.markRestoredLog()
 }
 
 func newGapError(record *logRecord) error {

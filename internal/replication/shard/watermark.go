@@ -35,9 +35,9 @@ func decodeWatermark(slot []byte) watermark {
 	return watermark{}
 }
 
-// matchesWatermark reports whether the replayed disk holds every write that loaded covers.
+// matchesWatermark reports whether loaded proves that the replayed disk holds every write of the previous process.
 func (r *replica) matchesWatermark(loaded watermark) bool {
-	return loaded.Member == r.id && loaded.RunID == r.recovery.Runs.GetID(r.id) &&
+	return !r.manager.config.AreWatermarksRestorable && loaded.Member == r.id && loaded.RunID == r.recovery.Runs.GetID(r.id) &&
 		(r.sequence >= loaded.Sequence || failpoint.IsEnabled("watermark_matches_old_disk"))
 }
 

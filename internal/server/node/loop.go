@@ -13,6 +13,7 @@ import (
 	"github.com/escrowd/escrowd/internal/engine"
 	"github.com/escrowd/escrowd/internal/server/rawio"
 	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 // reopenDelay keeps a disk that corrupts everything from causing a busy loop.
@@ -26,8 +27,8 @@ func (node *Node) openEngine() (err error) {
 		DiskWrittenAt: loadLastWriteTime(node.directory, node.config.DataDirectory),
 
 		Cluster: node.GetCluster(), Node: node.config.Node, FS: node.directory, Executor: node.executor,
-		OpenWatermarks: node.openWatermarkFile,
-		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: node.config.Logger,
+		OpenWatermarks: node.openWatermarkFile, AreWatermarksRestorable: !disk.IsInMemory(node.config.WatermarkDirectory),
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: node.config.Logger,
 		Send:     node.sendPacket,
 		ReadSite: node.startSiteRead,
 		Respond: func(token uint64, response *protocol.Response) {

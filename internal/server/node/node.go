@@ -35,6 +35,8 @@ type Config struct {
 	DataDirectory string
 	// WatermarkDirectory holds the file behind shard.Config.Watermarks.
 	WatermarkDirectory string
+	// BootstrapRecordPath is that of the file which shows that the cluster has been created. It need not exist.
+	BootstrapRecordPath string
 	// PeerListenAddress defaults to the node's PeerAddress.
 	PeerListenAddress string
 	// Credentials is nil for plaintext, and Emulator is nil outside dev clusters.

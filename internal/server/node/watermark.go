@@ -30,7 +30,9 @@ func (node *Node) openWatermarks() error {
 		}
 		hasWatermark = hasWatermark || slices.Max(slots) != 0
 	}
-	if names, _ := node.directory.List(); len(names) > 0 && !hasWatermark { // The engine reports an error of List.
+	if !disk.IsInMemory(config.WatermarkDirectory) {
+		config.Logger.Warn("--watermark-dir is not in a tmpfs, so every start counts as a reboot", "watermark_directory", config.WatermarkDirectory)
+	} else if names, _ := node.directory.List(); len(names) > 0 && !hasWatermark { // The engine reports an error of List.
 		config.Logger.Warn("found no watermark, so this start counts as a reboot; unless it is one, --watermark-dir must be a tmpfs that outlives the process",
 			"watermark_directory", config.WatermarkDirectory)
 	}

@@ -68,13 +68,18 @@ func RemoveBootMemory(directory, key string) error {
 	return nil
 }
 
+// IsInMemory reports whether directory is in a tmpfs, which no snapshot of a volume covers.
+func IsInMemory(directory string) bool {
+	var fileSystem unix.Statfs_t
+	return unix.Statfs(directory, &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC
+}
+
 // getBootMemoryPath covers the boot id in the name of a file that could survive a reboot, and lose stores in it. A
 // tmpfs needs none, which matters in sandboxes that have no boot id, or a new one at each start.
 func getBootMemoryPath(directory, key string) (path string, endsWithBoot bool) {
-	var fileSystem unix.Statfs_t
 	var bootID []byte
 	var err error
-	if unix.Statfs(directory, &fileSystem) != nil || fileSystem.Type != unix.TMPFS_MAGIC {
+	if !IsInMemory(directory) {
 		bootID, err = os.ReadFile(bootIDPath)
 	}
 	return filepath.Join(directory, fmt.Sprintf("escrowd-%.16x", sha256.Sum256(fmt.Appendf(bootID, "%d %s", os.Geteuid(), key)))), err == nil

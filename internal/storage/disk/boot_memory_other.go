@@ -10,6 +10,9 @@ func OpenBootMemory(_, _ string, size int) (*BootMemory, error) {
 	return &BootMemory{Bytes: make([]byte, size)}, nil
 }
 
+// IsInMemory is true, because the memory has no file.
+func IsInMemory(string) bool { return true }
+
 // RemoveBootMemory does nothing.
 func RemoveBootMemory(_, _ string) error { return nil }
 

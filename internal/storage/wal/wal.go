@@ -56,7 +56,9 @@ type WAL struct {
 	isWriting    bool
 
 	durableSequence uint64 // of the last frame that this WAL has written, or 0
-	bounds          boundsFile
+	// replayedSequence is that of the last frame that Open has found, or 0.
+	replayedSequence uint64
+	bounds           boundsFile
 
 	writtenSize  int64
 	retainedSize int64 // caches computeRetainedSize
@@ -118,10 +120,14 @@ func Open(fs disk.FS, executor disk.Executor, options Options, replay func(segme
 	}
 	w.segments = append(slices.Clip(scanner.segments), current)
 	w.writer.nextSequence = max(1, scanner.nextSequence)
+	w.replayedSequence = w.writer.nextSequence - 1
 	w.retainedSize = w.computeRetainedSize()
 	w.maintainSegments()
 	return w, scanner.recovery, nil
 }
+
+// GetDurableSequence returns the number of the last durable frame. Only damage or a restore lowers it.
+func (w *WAL) GetDurableSequence() uint64 { return max(w.replayedSequence, w.durableSequence) }
 
 // Append copies record into the log's buffer.
 func (w *WAL) Append(record []byte) {

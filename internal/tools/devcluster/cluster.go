@@ -108,8 +108,10 @@ func (cluster *Cluster) launchNodes(ctx context.Context, options Options) (err e
 
 	for _, node := range cluster.nodes {
 		// A dev directory is copied as a whole, so its nodes' files are as current as each other's.
-		if err := os.Remove(filepath.Join(node.dataDirectory, shard.OriginFileName)); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
+		for _, name := range shard.ListOriginFiles() { // The origin goes first, since it alone would show a copy.
+			if err := os.Remove(filepath.Join(node.dataDirectory, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
 		}
 		if err := cluster.StartNode(node.name); err != nil {
 			return err

@@ -26,11 +26,13 @@ type Site struct {
 type Deployment struct {
 	ctx               context.Context
 	binary, directory string
-	hasWatermarkFlag  bool
-	ports             portBlock
-	hostCount         int
-	nodes             []Node
-	processes         map[string]*process
+	// watermarkDirectory is in a tmpfs, outside which a watermark proves nothing.
+	watermarkDirectory string
+	hasWatermarkFlag   bool
+	ports              portBlock
+	hostCount          int
+	nodes              []Node
+	processes          map[string]*process
 }
 
 // CreateDeployment writes the files of a cluster, and starts no node.
@@ -40,7 +42,8 @@ func CreateDeployment(ctx context.Context, binary, directory string, sites []Sit
 		return nil, err
 	}
 	deployment := &Deployment{ctx: ctx, directory: directory, ports: ports, processes: map[string]*process{}}
-	if err = deployment.SetBinary(binary); err == nil {
+	deployment.watermarkDirectory, err = os.MkdirTemp("/dev/shm", "escrowd-promise-check-")
+	if err = errors.Join(err, deployment.SetBinary(binary)); err == nil {
 		err = deployment.writeFiles(sites, initFlags)
 	}
 	if err != nil {
@@ -228,7 +231,7 @@ func (deployment *Deployment) startServer(machineName string, node Node, configN
 		return fmt.Errorf("node=%s is already running", node.Name)
 	}
 	arguments := []string{"serve", "--config", deployment.getPath(configName), "--node", node.Name, "--data-dir", node.DataDirectory}
-	watermarkDirectory := deployment.getPath("watermarks", machineName)
+	watermarkDirectory := filepath.Join(deployment.watermarkDirectory, machineName)
 	if err := errors.Join(os.MkdirAll(watermarkDirectory, 0o700), os.MkdirAll(node.DataDirectory, 0o700)); err != nil {
 		return err
 	}
@@ -244,13 +247,13 @@ func (deployment *Deployment) startServer(machineName string, node Node, configN
 
 // ClearWatermark emulates the reboot of a stopped node's machine. Unlike a power loss, it keeps unsynced writes.
 func (deployment *Deployment) ClearWatermark(node Node) error {
-	return emptyDirectory(deployment.getPath("watermarks", node.Name))
+	return emptyDirectory(filepath.Join(deployment.watermarkDirectory, node.Name))
 }
 
 // SwapMachine moves a stopped node between two machines, by exchanging its disk for its backup and its watermark for
 // the other machine's. That machine has no watermark at first, and an empty disk unless there is a backup.
 func (deployment *Deployment) SwapMachine(node Node) error {
-	current, other := deployment.getPath("watermarks", node.Name), deployment.getPath("watermarks", node.Name+otherMachineSuffix)
+	current, other := filepath.Join(deployment.watermarkDirectory, node.Name), filepath.Join(deployment.watermarkDirectory, node.Name+otherMachineSuffix)
 	return errors.Join(os.MkdirAll(other, 0o700), os.MkdirAll(node.getBackupPath(), 0o700), swapDirectories(current, other), SwapDiskWithBackup(node))
 }
 
@@ -292,5 +295,5 @@ func (deployment *Deployment) Close() error {
 	for _, child := range deployment.processes {
 		err = errors.Join(err, child.stopWithSignal(syscall.SIGKILL))
 	}
-	return errors.Join(err, deployment.ports.lock.Close())
+	return errors.Join(err, os.RemoveAll(deployment.watermarkDirectory), deployment.ports.lock.Close())
 }
