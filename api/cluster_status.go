@@ -65,6 +65,8 @@ type CopyStatus struct {
 	// LagMillis is the age of the oldest commit that the copy lacks, and LagBytes the size of all those.
 	LagMillis int64 `json:"lag_ms"`
 	LagBytes  int64 `json:"lag_bytes"`
+	// Problem says why the undrained nodes of the other sites may lack a remotely durable write, or is "".
+	Problem string `json:"problem,omitempty"`
 }
 
 // IsServing reports whether the shard is known to accept writes.

@@ -1145,6 +1145,7 @@ components:
                   holder: {type: string, description: Empty while no node of another site accepts the copy.}
                   lag_ms: {type: integer, format: int64, description: The age of the oldest commit that the copy lacks.}
                   lag_bytes: {type: integer, format: int64}
+                  problem: {type: string, description: Present unless undrained nodes have a copy with every remotely durable write and the record of its holder.}
               positions:
                 type: array
                 description: The responding replicas and, if the shard does not serve, its witnesses.

@@ -18,7 +18,8 @@ import (
 
 const (
 	removeRisk = `Removal is permanent, and every node disconnects from the removed one. So the command first asks the
-running cluster, and waits up to --timeout until every shard serves and none has the node as a voter.`
+running cluster, and waits up to --timeout until every shard serves and none has the node as a voter,
+and the off-site copies of the other sites' shards are complete without it.`
 	removalPollInterval = time.Second
 )
 
@@ -100,8 +101,11 @@ func waitUntilRemovable(ctx context.Context, remote *remote, clusterID, name str
 
 // checkRemoval requires the shards of every site to serve, because the recovery of any may need the node as a witness.
 func checkRemoval(status *client.ClusterStatus, name string) error {
-	var stoppedShards, votedShards []string
+	var stoppedShards, votedShards, unprotectedShards []string
 	for _, shard := range status.Shards {
+		if mayNeedNodeForCopy(status, &shard, name) {
+			unprotectedShards = append(unprotectedShards, shard.Name)
+		}
 		if !shard.IsServing() {
 			stoppedShards = append(stoppedShards, shard.Name)
 		} else if slices.Contains(shard.Voters, name) {
@@ -115,6 +119,15 @@ func checkRemoval(status *client.ClusterStatus, name string) error {
 		return fmt.Errorf("%w: node=%s does not know that it is drained; copy the file to every host", errNodeNeeded, status.Node)
 	case len(votedShards) > 0:
 		return fmt.Errorf("%w as a voter of shards=%s; check that a spare runs, and repeat the command", errNodeNeeded, formatNames(votedShards))
+	case len(unprotectedShards) > 0:
+		return fmt.Errorf("%w until other nodes have complete off-site copies of shards=%s; keep it running, and repeat the command with a longer --timeout",
+			errNodeNeeded, formatNames(unprotectedShards))
 	}
 	return nil
+}
+
+// mayNeedNodeForCopy reports whether the node may have the only complete off-site copy of shard, or the only record of its holder.
+func mayNeedNodeForCopy(status *client.ClusterStatus, shard *client.ShardStatus, name string) bool {
+	isRemote := slices.ContainsFunc(status.Nodes, func(node client.NodeStatus) bool { return node.Name == name && node.Site != shard.Site })
+	return isRemote && (shard.Copy == nil || shard.Copy.Problem != "" || shard.Copy.Holder == "" || shard.Copy.Holder == name)
 }

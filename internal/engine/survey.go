@@ -52,10 +52,18 @@ func (engine *Engine) sendStatusMessage(to topology.NodeID, message protocol.Sta
 	packet.StatusMessages = append(packet.StatusMessages, message)
 }
 
+// makeReport also makes the leaders probe their holders, so that an idle shard repairs what the status finds.
 func (engine *Engine) makeReport() *protocol.NodeReport {
+	for _, leader := range engine.leaders {
+		if leader.copySender != nil {
+			leader.copySender.RequestProbe()
+		}
+	}
+	copies, _ := engine.copies.ListCopies()
 	report := &protocol.NodeReport{
 		Version: buildinfo.GetVersion(), IsReady: engine.IsReady(), Replicas: engine.getReplicaStatuses(), Witnessed: engine.replicas.ListWitnessed(),
 		ClusterVersion: engine.GetClusterVersion(), MinClusterVersion: protocol.SupportedVersions.Min, MaxClusterVersion: protocol.SupportedVersions.Max,
+		OffSite: &protocol.CopyReport{Copies: copies, Records: engine.copies.ListHolderRecords()},
 	}
 	if writtenAt := engine.config.DiskWrittenAt; !writtenAt.IsZero() {
 		report.DiskAge = time.UnixMilli(engine.now.WallMillis).Sub(writtenAt)

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file copy.go -io=false -tests=false
-//msgp:vartuple LogPosition CopyID CopySession StoredCopy HolderRecord LogUpdate FreedPools CopyMessage CopyStatus
+//msgp:vartuple LogPosition CopyID CopySession StoredCopy HolderRecord LogUpdate FreedPools CopyMessage CopyStatus CopyReport
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
 //msgp:limit arrays:16777216
@@ -91,6 +91,7 @@ const (
 	CopyAck       CopyMessageKind = 5 // Its response: Attempt, one of Copies, the received end as Position, and the last four.
 	CopyRecord    CopyMessageKind = 6 // From the holder to a node of its site.
 	CopyRecordAck CopyMessageKind = 7
+	CopyNotice    CopyMessageKind = 8 // From a holder that no leader contacts to nodes of the shard's site. It has no Session.
 )
 
 // CopyMessage is a message about the off-site copy of a shard.
@@ -119,4 +120,14 @@ type CopyStatus struct {
 	LagBytes int64
 	// DivergedHolders have commits that the leader lacks.
 	DivergedHolders []topology.NodeID
+	// RecordedSession is the last of this leader's sessions whose acknowledgements have counted.
+	RecordedSession CopySession
+	// IsIncomplete is set unless that is the current one.
+	IsIncomplete bool
+}
+
+// CopyReport is what a node has on its disk of the copies of other sites' shards.
+type CopyReport struct {
+	Copies  []StoredCopy
+	Records []HolderRecord
 }

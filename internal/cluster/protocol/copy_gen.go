@@ -380,6 +380,114 @@ func (z CopyMessageKind) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CopyReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
+	for za0001 := range z.Copies {
+		o, err = z.Copies[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0002 := range z.Records {
+		o, err = z.Records[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies")
+			return
+		}
+		if zb0002 > z4ec463b4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Copies) >= int(zb0002) {
+			z.Copies = (z.Copies)[:zb0002]
+		} else {
+			z.Copies = make([]StoredCopy, zb0002)
+		}
+		for za0001 := range z.Copies {
+			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copies", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if zb0003 > z4ec463b4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Records) >= int(zb0003) {
+			z.Records = (z.Records)[:zb0003]
+		} else {
+			z.Records = make([]HolderRecord, zb0003)
+		}
+		for za0002 := range z.Records {
+			bts, err = z.Records[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CopyReport) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Copies {
+		s += z.Copies[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Records {
+		s += z.Records[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z CopySession) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -435,8 +543,8 @@ func (z CopySession) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBool(o, z.HasHolder)
 	o = msgp.AppendUint32(o, uint32(z.Holder))
 	o = msgp.AppendDuration(o, z.Lag)
@@ -445,6 +553,11 @@ func (z *CopyStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.DivergedHolders {
 		o = msgp.AppendUint32(o, uint32(z.DivergedHolders[za0001]))
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.RecordedSession.Term)
+	o = msgp.AppendUint64(o, z.RecordedSession.Sequence)
+	o = msgp.AppendBool(o, z.IsIncomplete)
 	return
 }
 
@@ -522,6 +635,48 @@ func (z *CopyStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordedSession")
+			return
+		}
+		for zb0005 > 0 {
+			z.RecordedSession.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecordedSession", "Term")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.RecordedSession.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecordedSession", "Sequence")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsIncomplete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsIncomplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -536,7 +691,7 @@ func (z *CopyStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyStatus) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint32Size + msgp.DurationSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.DivergedHolders) * (msgp.Uint32Size))
+	s = 1 + msgp.BoolSize + msgp.Uint32Size + msgp.DurationSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.DivergedHolders) * (msgp.Uint32Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -30,6 +30,8 @@ type NodeReport struct {
 	Witnessed []WitnessStatus
 	// ClusterVersion is the one that the node has saved. The other two are its SupportedVersions.
 	ClusterVersion, MinClusterVersion, MaxClusterVersion Version
+	// OffSite is nil in the report of an earlier build.
+	OffSite *CopyReport
 }
 
 // ReplicaStatus describes a replica on the reporting node.

@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Version)
 	o = msgp.AppendBool(o, z.IsReady)
 	o = msgp.AppendDuration(o, z.DiskAge)
@@ -39,6 +39,15 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
 	o = msgp.AppendUint8(o, uint8(z.MinClusterVersion))
 	o = msgp.AppendUint8(o, uint8(z.MaxClusterVersion))
+	if z.OffSite == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.OffSite.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OffSite")
+			return
+		}
+	}
 	return
 }
 
@@ -161,6 +170,25 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.OffSite = nil
+		} else {
+			if z.OffSite == nil {
+				z.OffSite = new(CopyReport)
+			}
+			bts, err = z.OffSite.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OffSite")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -184,6 +212,11 @@ func (z *NodeReport) Msgsize() (s int) {
 		s += z.Witnessed[za0002].Msgsize()
 	}
 	s += msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size
+	if z.OffSite == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.OffSite.Msgsize()
+	}
 	return
 }
 

@@ -56,6 +56,9 @@ type heldCopy struct {
 	latestSession, recordedSession protocol.CopySession
 	recordAttemptCount             int
 	nextRecordAt                   time.Duration
+	// requestedSession is that of the last CopyRecord, which is repeated from refreshAt on even if it has been saved.
+	requestedSession protocol.CopySession
+	refreshAt        time.Duration
 	// deferred waits for the end of isBusy, or for recordedSession.
 	deferred []func()
 }

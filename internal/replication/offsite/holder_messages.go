@@ -16,6 +16,8 @@ const (
 	maxPendingSyncCount = 4096
 	// recorderCount nodes are asked to save a record, of which one must.
 	recorderCount = 2
+	// A recorder can be drained or lose its disk, so the request is repeated at each probe, and at this interval during updates.
+	recordRefreshInterval = 10 * time.Second
 )
 
 // Receive handles any message but CopyInventory and CopyAck, which are for a Sender.
@@ -26,8 +28,8 @@ func (h *Holder) Receive(now time.Duration, from topology.NodeID, message protoc
 	case message.Kind == protocol.CopyRecord:
 		h.registry.saveRecord(protocol.HolderRecord{ID: message.ID, Holder: from, Session: message.Session})
 	case message.Kind == protocol.CopyRecordAck:
-		if held != nil && message.Session.Compare(held.recordedSession) > 0 {
-			held.recordedSession, held.recordAttemptCount, held.nextRecordAt = message.Session, 0, 0
+		if held != nil && message.Session.Compare(held.recordedSession) >= 0 {
+			held.recordedSession, held.recordAttemptCount, held.refreshAt = message.Session, 0, now+recordRefreshInterval
 			held.runDeferred()
 		}
 	case held != nil && held.isBusy:
@@ -74,6 +76,9 @@ func (h *Holder) receiveForOpenCopy(held *heldCopy, from topology.NodeID, messag
 		if message.Session.Compare(held.latestSession) > 0 {
 			held.latestSession = message.Session
 		}
+		if len(update.Chunk) == 0 {
+			held.refreshAt = 0
+		}
 		isRejected := held.ApplyUpdate(update) != nil && update.End.Length > held.records.GetLength()
 		isMismatch := isRejected && update.Start == held.GetReceivedEnd()
 		if message.Session.Compare(held.current.Session) > 0 && held.hasPrefix(message.Position) {
@@ -104,23 +109,29 @@ func (h *Holder) respondWhenDurable(held *heldCopy, respond func()) {
 	})
 }
 
-// requestRecord asks other nodes of the site to save the copy's session, unless one has, or there is none.
+// ListRecorders returns the nodes that can save the records of holder, in its order of preference.
+func ListRecorders(cluster *topology.Cluster, holder topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(listUndrainedNodes(cluster, holder.GetSiteIndex(), holder.GetIndex()), func(peer topology.NodeID) bool { return peer == holder })
+}
+
+// requestRecord asks other nodes of the site to save the copy's session. It reports whether one has, or there is none.
 func (h *Holder) requestRecord(held *heldCopy) (isRecorded bool) {
-	session, node := held.GetState().Session, h.config.Node
+	session := held.GetState().Session
 	if failpoint.IsEnabled("copy_holder_not_recorded") {
 		return true
 	}
-	if session.Compare(held.recordedSession) <= 0 {
+	isRecorded = session.Compare(held.recordedSession) <= 0
+	if isRecorded && (h.now < held.refreshAt || session == protocol.CopySession{}) {
 		return true
 	}
-	peers := slices.DeleteFunc(listUndrainedNodes(h.config.Cluster, node.GetSiteIndex(), node.GetIndex()), func(peer topology.NodeID) bool { return peer == node })
-	if h.now >= held.nextRecordAt {
+	peers := ListRecorders(h.config.Cluster, h.config.Node)
+	if h.now >= held.nextRecordAt || session != held.requestedSession {
 		for _, peer := range selectRound(peers, held.recordAttemptCount, recorderCount) {
 			h.config.Send(peer, protocol.CopyMessage{Kind: protocol.CopyRecord, ID: held.id, Session: session})
 		}
-		held.recordAttemptCount, held.nextRecordAt = held.recordAttemptCount+1, h.now+timing.UrgentRetryInterval
+		held.requestedSession, held.recordAttemptCount, held.nextRecordAt = session, held.recordAttemptCount+1, h.now+timing.UrgentRetryInterval
 	}
-	return len(peers) == 0
+	return isRecorded || len(peers) == 0
 }
 
 func (h *Holder) sendInventory(to topology.NodeID, request protocol.CopyMessage) {

@@ -18,6 +18,8 @@ type registry struct {
 	// pending holds the requests that the next write acknowledges.
 	pending   []protocol.HolderRecord
 	isWriting bool
+	// isSaved is set while this process has synced all of records.
+	isSaved bool
 }
 
 // loadRecords blocks.
@@ -37,9 +39,13 @@ func (r *registry) loadRecords() error {
 
 func (r *registry) saveRecord(record protocol.HolderRecord) {
 	if index := slices.IndexFunc(r.records, func(saved protocol.HolderRecord) bool { return saved.ID.Shard == record.ID.Shard }); index < 0 {
-		r.records = append(r.records, record)
+		r.records, r.isSaved = append(r.records, record), false
 	} else if record.Session.Compare(r.records[index].Session) > 0 {
-		r.records[index] = record
+		r.records[index], r.isSaved = record, false
+	}
+	if r.isSaved {
+		r.acknowledgeRecord(record)
+		return
 	}
 	if !slices.Contains(r.pending, record) {
 		r.pending = append(r.pending, record)
@@ -63,8 +69,13 @@ func (r *registry) startWrite() {
 			requests = nil
 		}
 		for _, record := range requests {
-			r.config.Send(record.Holder, protocol.CopyMessage{Kind: protocol.CopyRecordAck, ID: record.ID, Session: record.Session})
+			r.acknowledgeRecord(record)
 		}
+		r.isSaved = err == nil && len(r.pending) == 0
 		r.startWrite()
 	})
+}
+
+func (r *registry) acknowledgeRecord(record protocol.HolderRecord) {
+	r.config.Send(record.Holder, protocol.CopyMessage{Kind: protocol.CopyRecordAck, ID: record.ID, Session: record.Session})
 }

@@ -41,6 +41,8 @@ type Sender struct {
 	// sessionID is that of session, or of the last one while session is nil.
 	sessionID protocol.CopySession
 	session   *session
+	// recordedSession is the last session that became isRecorded.
+	recordedSession protocol.CopySession
 	selection
 }
 
@@ -59,6 +61,8 @@ type session struct {
 	compactedGeneration uint64
 
 	sendAt, probeAt, compactAt, awaitingSince time.Duration
+	// nextRequestedProbeAt limits the rate of RequestProbe.
+	nextRequestedProbeAt time.Duration
 }
 
 // NewSender returns the sender of the leader with the given term. The first Advance starts it.
@@ -75,10 +79,17 @@ func (s *Sender) GetAcknowledgedLength() int64 { return s.lag.acknowledgedLength
 // RequireLength makes the next Advance send the log up to length without delay.
 func (s *Sender) RequireLength(length int64) { s.requiredLength = length }
 
+// RequestProbe makes the sender check soon that the holder still has the copy, and that its record exists.
+func (s *Sender) RequestProbe() {
+	if current := s.session; current != nil {
+		current.probeAt = min(current.probeAt, current.nextRequestedProbeAt)
+	}
+}
+
 // GetStatus describes the copy as of the last Advance.
 func (s *Sender) GetStatus() *protocol.CopyStatus {
-	status := &protocol.CopyStatus{Lag: s.lag.getLag(s.now), LagBytes: s.lag.length - s.lag.acknowledgedLength}
-	if s.session != nil {
+	status := &protocol.CopyStatus{Lag: s.lag.getLag(s.now), LagBytes: s.lag.length - s.lag.acknowledgedLength, RecordedSession: s.recordedSession}
+	if status.IsIncomplete = s.session == nil || !s.session.isRecorded; s.session != nil {
 		status.HasHolder, status.Holder = true, s.session.holder
 	}
 	for _, known := range s.peers {
@@ -107,6 +118,7 @@ func (s *Sender) Advance(now time.Duration) {
 		s.readUpdate()
 	}
 	if current := s.session; current != nil && now >= current.probeAt {
+		current.nextRequestedProbeAt = now + probeInterval
 		s.sendUpdate(&protocol.LogUpdate{Start: current.sent, End: current.sent})
 	}
 }
@@ -220,7 +232,7 @@ func (s *Sender) receiveAck(ack protocol.CopyMessage, stored protocol.StoredCopy
 	}
 	if current.receivedLength = max(current.receivedLength, ack.Position.Length); stored.Session.Compare(s.sessionID) >= 0 {
 		if !current.isRecorded {
-			current.isRecorded, s.roundCount, s.queryAt = true, 0, s.now+minCleanupInterval
+			current.isRecorded, s.recordedSession, s.roundCount, s.queryAt = true, s.sessionID, 0, s.now+minCleanupInterval
 		}
 		s.lag.recordAck(stored.End.Length)
 	}

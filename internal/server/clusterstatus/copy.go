@@ -2,6 +2,7 @@ package clusterstatus
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,12 +13,23 @@ import (
 // maxCopyLag exceeds the time in which a leader replaces a failed holder.
 const maxCopyLag = 10 * time.Second
 
+const unprotectedPrefix = "unprotected: "
+
+// HasOnlyCopyProblems reports whether status has findings, each of which is an api.CopyStatus.Problem, and every node has responded.
+func HasOnlyCopyProblems(status *api.ClusterStatus) bool {
+	isOtherFinding := func(finding api.Finding) bool {
+		return finding.Problem != unprotectedPrefix+missingCopyProblem && finding.Problem != unprotectedPrefix+missingRecordProblem
+	}
+	return len(status.Findings) > 0 && !slices.ContainsFunc(status.Findings, isOtherFinding) &&
+		!slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool { return node.State == api.NodeUnreachable })
+}
+
 func (survey *survey) describeCopy(id topology.ShardID) (*api.CopyStatus, api.Finding) {
 	reported := survey.shards[id].findNewestReplica().Copy
 	if reported == nil {
 		return nil, api.Finding{}
 	}
-	status := &api.CopyStatus{LagMillis: reported.Lag.Milliseconds(), LagBytes: reported.LagBytes}
+	status := &api.CopyStatus{LagMillis: reported.Lag.Milliseconds(), LagBytes: reported.LagBytes, Problem: survey.findCopyProblem(id, reported)}
 	if reported.HasHolder {
 		status.Holder = survey.cluster.FormatNode(reported.Holder)
 	}
@@ -32,6 +44,11 @@ func (survey *survey) describeCopy(id topology.ShardID) (*api.CopyStatus, api.Fi
 		return status, api.Finding{
 			Shards: shards, Problem: fmt.Sprintf("unprotected: the off-site copy lags by over %v", maxCopyLag),
 			Action: "Wait while lag_bytes falls. Otherwise, check the links to the other sites, and their disks.", Runbook: "lagging-copy",
+		}
+	case status.Problem != "":
+		return status, api.Finding{
+			Shards: shards, Problem: unprotectedPrefix + status.Problem,
+			Action: "Stop, empty and remove no node of the other sites until it is repaired. If it lasts, check their links and disks.", Runbook: "lagging-copy",
 		}
 	}
 	return status, api.Finding{}

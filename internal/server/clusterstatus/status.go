@@ -31,6 +31,7 @@ type survey struct {
 	reports         Reports
 	shards          map[topology.ShardID]shardReports
 	respondingSites map[int]bool
+	copies          copyIndex
 }
 
 // Summarize extends view, the document of the node that collected reports. Both were made with cluster.
@@ -67,7 +68,7 @@ func Summarize(cluster *topology.Cluster, view *api.Cluster, reports Reports) ap
 }
 
 func indexReports(cluster *topology.Cluster, reports Reports) *survey {
-	survey := &survey{cluster: cluster, reports: reports, shards: map[topology.ShardID]shardReports{}, respondingSites: map[int]bool{}}
+	survey := &survey{cluster: cluster, reports: reports, shards: map[topology.ShardID]shardReports{}, respondingSites: map[int]bool{}, copies: indexCopies(reports)}
 	for _, node := range slices.Sorted(maps.Keys(reports)) {
 		report := reports[node]
 		survey.respondingSites[node.GetSiteIndex()] = true

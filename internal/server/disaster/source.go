@@ -128,5 +128,17 @@ func (c *Coordinator) findMissingHolder(shard topology.ShardID, sources []Source
 	if last.Session != (protocol.CopySession{}) && !slices.ContainsFunc(sources, func(source Source) bool { return source.Log.Session.Compare(last.Session) >= 0 }) {
 		return fmt.Sprintf("node=%s held its latest off-site copy, and is down or has lost it; start it on its own disk and repeat this command", c.Cluster.FormatNode(last.Holder))
 	}
+	if last.Session == (protocol.CopySession{}) && len(sources) > 0 && c.shouldHaveHolderRecord(shard, sources) {
+		return cmp.Or(problem, "no node of another site has recorded the holder of its off-site copy; start them on their own disks and repeat this command")
+	}
 	return problem
+}
+
+// shouldHaveHolderRecord is false if the last recovery covers all other sites, or if a holder has no node to record it.
+func (c *Coordinator) shouldHaveHolderRecord(shard topology.ShardID, sources []Source) bool {
+	return slices.ContainsFunc(c.Cluster.ListShards(), func(other topology.ShardID) bool {
+		return other.GetSiteIndex() != shard.GetSiteIndex() && c.Cluster.GetRecoveryNumber(other) < c.Cluster.GetRecoveryNumber(shard)
+	}) && !slices.ContainsFunc(sources, func(source Source) bool {
+		return source.ReadChunk == nil && source.Log.Session != protocol.CopySession{} && len(offsite.ListRecorders(c.Cluster, source.Node)) == 0
+	})
 }

@@ -5,12 +5,19 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/clusterstatus"
+)
+
+// A new leader needs two round trips to have its off-site copy recorded, and a survey can overlap with them.
+const (
+	maxSurveyCount = 4
+	resurveyDelay  = 300 * time.Millisecond
 )
 
 func (server *Server) handleGetCluster(exchange *Exchange) {
@@ -29,13 +36,20 @@ func (server *Server) handleGetCluster(exchange *Exchange) {
 }
 
 func (server *Server) handleGetClusterStatus(exchange *Exchange) {
-	reports := server.backend.SurveyNodes()
-	status, cluster := server.backend.GetStatus(), server.backend.GetCluster()
-	if status.IsStale || len(reports) == 0 { // A summary would describe every node as down.
-		exchange.writeUnresponsiveLoop()
-		return
+	for surveyCount := 1; ; surveyCount++ {
+		reports := server.backend.SurveyNodes()
+		status, cluster := server.backend.GetStatus(), server.backend.GetCluster()
+		if status.IsStale || len(reports) == 0 { // A summary would describe every node as down.
+			exchange.writeUnresponsiveLoop()
+			return
+		}
+		summary := clusterstatus.Summarize(cluster, server.makeClusterDocument(cluster, &status), reports)
+		if surveyCount == maxSurveyCount || !clusterstatus.HasOnlyCopyProblems(&summary) {
+			exchange.writeDocument(summary)
+			return
+		}
+		time.Sleep(resurveyDelay)
 	}
-	exchange.writeDocument(clusterstatus.Summarize(cluster, server.makeClusterDocument(cluster, &status), reports))
 }
 
 func (exchange *Exchange) writeUnresponsiveLoop() {

@@ -1,0 +1,79 @@
+package clusterstatus
+
+import (
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/offsite"
+)
+
+const (
+	missingCopyProblem   = "no undrained node has a complete off-site copy"
+	missingRecordProblem = "no undrained node has recorded the holder of the off-site copy"
+)
+
+// copyIndex holds what the holders and the recorders report themselves. A leader's view can be a minute old.
+type copyIndex struct {
+	copies, records map[topology.ShardID][]nodeSession
+	// unknownSites have a node of an earlier build, which reports neither.
+	unknownSites []int
+}
+
+// nodeSession is the session of a copy or a record, and the node that has it.
+type nodeSession struct {
+	node    topology.NodeID
+	session protocol.CopySession
+}
+
+func indexCopies(reports Reports) copyIndex {
+	index := copyIndex{copies: map[topology.ShardID][]nodeSession{}, records: map[topology.ShardID][]nodeSession{}}
+	for node, report := range reports {
+		if report.OffSite == nil {
+			if !slices.Contains(index.unknownSites, node.GetSiteIndex()) {
+				index.unknownSites = append(index.unknownSites, node.GetSiteIndex())
+			}
+			continue
+		}
+		for _, stored := range report.OffSite.Copies {
+			index.copies[stored.ID.Shard] = append(index.copies[stored.ID.Shard], nodeSession{node, stored.Session})
+		}
+		for _, record := range report.OffSite.Records {
+			index.records[record.ID.Shard] = append(index.records[record.ID.Shard], nodeSession{node, record.Session})
+		}
+	}
+	return index
+}
+
+// findCopyProblem returns "" if undrained nodes have the copy of the shard's last recorded session, and its record. That
+// copy has every remotely durable write.
+func (survey *survey) findCopyProblem(id topology.ShardID, reported *protocol.CopyStatus) string {
+	isUndrained := func(node topology.NodeID) bool {
+		described := survey.cluster.GetNode(node)
+		return described != nil && !described.Drained
+	}
+	if reported.HasHolder && slices.Contains(survey.copies.unknownSites, reported.Holder.GetSiteIndex()) {
+		if isUndrained(reported.Holder) && !reported.IsIncomplete {
+			return ""
+		}
+		return missingCopyProblem
+	}
+	lastSession := reported.RecordedSession
+	for _, record := range survey.copies.records[id] {
+		if record.session.Compare(lastSession) > 0 {
+			lastSession = record.session
+		}
+	}
+	isCurrent := func(stored nodeSession) bool {
+		return isUndrained(stored.node) && stored.session != protocol.CopySession{} && stored.session.Compare(lastSession) >= 0
+	}
+	holders := slices.DeleteFunc(slices.Clone(survey.copies.copies[id]), func(stored nodeSession) bool { return !isCurrent(stored) })
+	switch {
+	case len(holders) == 0:
+		return missingCopyProblem
+	case slices.ContainsFunc(survey.copies.records[id], isCurrent),
+		slices.ContainsFunc(holders, func(holder nodeSession) bool { return len(offsite.ListRecorders(survey.cluster, holder.node)) == 0 }):
+		return ""
+	}
+	return missingRecordProblem
+}
