@@ -9,6 +9,6 @@
 A model that reviewed this showed on real processes that a later read could still overtake the confirm, in the turn in which a handoff's response unlocked the id. Waiting calls now run before the next event
 (`TestLateReadDoesNotOvertakeBlockedConfirm`).
 
-**Limit.** A confirm that gets `503`, or whose leader changes, arrives anew with its repeat.
+**Limit.** A confirm that gets `503` arrives anew with its repeat. For a change of leader, see [its own entry](bug-confirm-during-failover.md).
 
 **Test.** `TestConfirmBehindWaitingReleasePrecedesExpiry` failed before.

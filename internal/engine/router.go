@@ -23,6 +23,8 @@ const (
 	slotMask = 1<<slotBits - 1
 
 	scanInterval = 25 * time.Millisecond
+	// maxStaleCount responses to one call suggest that the random start of the sequence lies below the watermark of an earlier process.
+	maxStaleCount = 4
 )
 
 type callState uint8
@@ -58,6 +60,9 @@ type call struct {
 	sentAt           time.Duration
 	repeatCount      int
 	hasStandbyCopies bool
+	// isStale is set from a protocol.CodeStaleCall until the next send. staleCount counts those responses.
+	isStale    bool
+	staleCount uint8
 }
 
 // router takes each request to its shard's leader, and follows failovers. Repeating a request is
@@ -163,6 +168,14 @@ func (router *router) takeCallID(slot int) uint64 {
 	return router.sequence<<slotBits&^remoteCallFlag | uint64(slot)
 }
 
+// renewCallID must directly precede a send, because a later call that overtakes this one can make it stale again.
+func (router *router) renewCallID(current *call) {
+	if current.staleCount++; current.staleCount%maxStaleCount == 0 {
+		router.sequence = router.engine.config.Random.Uint64()
+	}
+	current.id, current.isStale = router.takeCallID(int(current.id&slotMask))|current.id&remoteCallFlag, false
+}
+
 func (router *router) findCall(id uint64) *call {
 	if slot := int(id & slotMask); slot < len(router.calls) && router.calls[slot].id == id && router.calls[slot].state != callFree {
 		return &router.calls[slot]
@@ -172,6 +185,9 @@ func (router *router) findCall(id uint64) *call {
 
 func (router *router) sendCall(current *call) {
 	engine, route := router.engine, current.route
+	if current.isStale {
+		router.renewCallID(current)
+	}
 	current.sentAt, current.hasStandbyCopies = engine.now.Monotonic, false
 	if leader := engine.findLeader(route.shard); leader != nil && leader.IsServing() {
 		current.state = callLocal
@@ -224,6 +240,9 @@ func (router *router) completeCall(id uint64, response *protocol.Response) {
 	case current == nil:
 	case response == nil:
 		current.state = callUnsent
+	case response.Code == protocol.CodeStaleCall:
+		current.isStale = true
+		router.markReady(current)
 	case isRaise(&current.request):
 		router.advanceRaise(current, response)
 	case isChildCreation(&current.request):

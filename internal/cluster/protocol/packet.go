@@ -203,6 +203,8 @@ type Demand struct {
 	NewDemandUnits float64
 	// IsBrief marks the first demand of a shortage to another site. It expires early, and is withdrawn only if it has Claims.
 	IsBrief bool
+	// LacksAccount asks for a PoolNoticeSaleReport instead of units if the pool is closed or has a parent.
+	LacksAccount bool
 }
 
 // PlacementKind selects the meaning of a PlacementMessage.
@@ -267,6 +269,8 @@ const (
 	PoolNoticeSpareCountReport                         // Replies with PoolNotice.Units.
 	PoolNoticeSale                                     // Spreads the calls that open and close the pool.
 	PoolNoticeSaleAck                                  // Confirms that they are saved, and returns the receiver's.
+	PoolNoticeSaleQuery                                // Asks for the Sale of a pool for which the sender has no account.
+	PoolNoticeSaleReport                               // Replies with the fields that start an account.
 )
 
 // PoolNotice is a message about a pool's existence, limit, units or Sale.
@@ -278,7 +282,7 @@ type PoolNotice struct {
 	QueriedAt time.Duration
 	// Units is a hint. In a PoolNoticeUnitsReport it excludes the sender's transfers to and from the receiver.
 	Units int64
-	// These are set in a PoolNoticeSale and its acknowledgement.
+	// These are set in a PoolNoticeSale, its acknowledgement and a PoolNoticeSaleReport.
 	CreatedLimit int64
 	Sale         *Sale
 }

@@ -148,8 +148,8 @@ func (z CountReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Direction))
 	o = msgp.AppendInt64(o, z.Waiting)
@@ -169,6 +169,7 @@ func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendFloat64(o, z.NewDemandUnits)
 	o = msgp.AppendBool(o, z.IsBrief)
+	o = msgp.AppendBool(o, z.LacksAccount)
 	return
 }
 
@@ -298,6 +299,14 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LacksAccount, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksAccount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -316,7 +325,7 @@ func (z *Demand) Msgsize() (s int) {
 	for za0001 := range z.Claims {
 		s += z.Claims[za0001].Msgsize()
 	}
-	s += msgp.Float64Size + msgp.BoolSize
+	s += msgp.Float64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -56,6 +56,7 @@ func (operation Operation) IsSale() bool {
 
 var retryableCodes = [1 << 8]bool{
 	CodeRightsUnreachable: true, CodeHomeUnreachable: true, CodeOverloaded: true, CodeTimeout: true, CodeRecovering: true, CodeCopyUnreachable: true,
+	CodeStaleCall: true,
 }
 
 // IsRetryable reports whether the request is undecided, or not known to be decided.

@@ -185,7 +185,7 @@ const (
 	CodeSoldOut             Code = 2
 	CodeCancelled           Code = 3
 	CodeExpired             Code = 4
-	CodeReleased            Code = 5 // A hold was released whole before it was confirmed.
+	CodeReleased            Code = 5 // A grant was released whole. Grant.State is StateConfirmed if it had been confirmed.
 	CodeIDConflict          Code = 6
 	CodeReleaseExceedsGrant Code = 7
 	CodeLimitTooLarge       Code = 8 // An adjustment would raise the limit above MaxUnits.
@@ -204,7 +204,7 @@ const (
 	CodePoolRequired        Code = 21 // A release of a cart has a quantity, but no pool.
 	CodePoolNotInGrant      Code = 22 // A release names a pool that its grant does not have.
 	CodeReservedPoolName    Code = 23 // A new pool name satisfies pathname.IsReservedPoolName.
-	CodePoolClosed          Code = 24 // It is not saved, so another copy of the request can be granted later.
+	CodePoolClosed          Code = 24 // It is not saved, so another call with the request can be granted later.
 	CodeTooManySaleCalls    Code = 25
 	CodeOutOfScope          Code = 26 // The id's grant is outside Request.Scope. It is not saved.
 	CodeOtherParent         Code = 30 // The pool exists with another parent, or with none.
@@ -212,6 +212,7 @@ const (
 	CodeTooManyLevels       Code = 32
 	CodeOrderTooLarge       Code = 33 // An amendment would exceed MaxCartItems, or make an item's quantity exceed MaxUnits.
 	CodeHeld                Code = 34 // An amendment that requires a confirmed grant found a hold.
+	CodeStaleCall           Code = 35 // The router must repeat the call under a new call id. No client gets it. From version 9.
 	CodeRecovering          Code = 40 // The result depends on commits that may be lost, until the settlement.
 	CodeCopyUnreachable     Code = 50 // A request with IsRemote is decided, but no other site has synced its result.
 	CodeSingleSite          Code = 51 // A request has IsRemote in a cluster of one site.

@@ -13,8 +13,11 @@ import (
 //msgp:replace topology.ShardID with:uint32
 //msgp:limit arrays:1048576
 
-// MaxSaleCalls bounds the open and close calls of a pool, since a notice carries all of them. An open pool can be closed regardless.
+// MaxSaleCalls bounds the open and close calls of a pool, since a notice carries all of them. It spares those that change the state.
 const MaxSaleCalls = 1000
+
+// MaxCallsBeforeReopening bounds those too, and keeps a notice below MaxPacketBytes. An open pool can be closed regardless.
+const MaxCallsBeforeReopening = 20_000
 
 // MaxSiteWeight is the largest relative share of a site.
 const MaxSiteWeight = 1_000_000

@@ -38,7 +38,7 @@ func (status SaleStatus) FindNextClosing(wallMillis int64) (closesAtMillis int64
 	return closesAtMillis, found
 }
 
-// HasRoomFor accepts a nil Sale. A close fits unless one is in force, and so does a return to automatic placement.
+// HasRoomFor accepts a nil Sale. An open or a close fits unless one is in force, and so does a return to automatic placement.
 func (sale *Sale) HasRoomFor(call *SaleCall) bool {
 	switch {
 	case sale == nil:
@@ -51,7 +51,9 @@ func (sale *Sale) HasRoomFor(call *SaleCall) bool {
 			windowCount += len(sale.Calls[index].Windows)
 		}
 		return len(sale.Calls) < MaxCallsBeforePlacement && windowCount <= MaxPoolWindows
+	case call.IsOpen:
+		return len(sale.Calls) < MaxSaleCalls || len(sale.Calls) < MaxCallsBeforeReopening && sale.GetStatus().GetEventType() != EventOpened
 	default:
-		return len(sale.Calls) < MaxSaleCalls || !call.IsOpen && sale.GetStatus().GetEventType() != EventClosed
+		return len(sale.Calls) < MaxSaleCalls || sale.GetStatus().GetEventType() != EventClosed
 	}
 }

@@ -38,6 +38,10 @@ const (
 	UrgentRetryInterval = 100 * time.Millisecond
 )
 
+// ExpiryGracePeriod is how long a new leader postpones the expiry of inherited holds, so that the confirms and extensions that
+// were sent to its predecessor can reach it.
+const ExpiryGracePeriod = 750 * time.Millisecond
+
 // These apply to a pool near its limit.
 const (
 	// LeaseDuration is L in spec/sold-out.md. An unreachable holder blocks an invalidation for at most this long.
@@ -63,6 +67,8 @@ func Validate() error {
 		RequireBelow(SiteRoundTrip, FirstProbeDelay, "every call to another site would cause a probe"),
 		RequireBelow(SiteRoundTrip, RetryInterval, "every message to another site would be repeated"),
 		RequireBelow(FirstProbeDelay+SiteRoundTrip, CallResendInterval, "a call would be resent before a probe has found the new leader"),
+		RequireBelow(CallResendInterval+SiteRoundTrip, ExpiryGracePeriod, "a hold would expire before its confirm is resent to the new leader"),
+		RequireBelow(MaxFailoverTime+ExpiryGracePeriod, MaxProgressTime, "a failover would delay an expiry for too long"),
 		RequireBelow(UrgentRetryInterval, RetryInterval, "a waiting request would slow the repeats"),
 		RequireBelow(MaxFailoverTime+MaxRetryInterval+SiteRoundTrip, MaxProgressTime, "a message that a cut has lost would be repeated too late"),
 		RequireBelow(LeaseRenewalMargin+SiteRoundTrip+RetryInterval, LeaseDuration, "a lease would be due for renewal when it arrives"),

@@ -29,6 +29,7 @@ func (editor *grantEditor) executeAmendment(current *call, record *ledger.Record
 		editor.calls.completeWithCode(current, protocol.CodeIDConflict)
 	case isReplay:
 		editor.completeWithState(current, &protocol.Response{Code: saved.Code, Replayed: true, Grant: saved.Grant}, record)
+	case editor.calls.rejectStaleCall(current):
 	case record.Remaining == 0 || record.State != cmp.Or(request.Cart.RequiredState, record.State):
 		code := getHoldCode(record)
 		if record.IsCancelled {
@@ -76,7 +77,7 @@ func (editor *grantEditor) applyAmendment(current *call, plan *ledger.Amendment)
 
 // refuseAmendment saves code, with the pool that is its reason or "".
 func (decider *decider) refuseAmendment(current *call, record *ledger.Record, code protocol.Code, pool string) {
-	response := protocol.Response{Code: code, Grant: protocol.Grant{Pool: pool}}
+	response := protocol.Response{Code: code, Grant: protocol.Grant{Pool: pool, State: decider.ledger.GetStateBeforeRelease(record)}}
 	decider.ledger.PutAmendment(&current.request, record, code, response.Grant)
 	decider.calls.completeCall(current, &response)
 }

@@ -20,6 +20,8 @@ type call struct {
 	// amendment is set while one waits for its additions.
 	amendment *amendment
 	isParked  bool
+	// isRestarted is set once the call has waited for units. Its other copies were blocked meanwhile.
+	isRestarted bool
 	// isInternal is set if the call has no caller.
 	isInternal bool
 	// isOnDemand is set on an expiry that a client's call has started.

@@ -32,6 +32,14 @@ type cartItem struct {
 
 func (item cartItem) isShort() bool { return item.units > item.pool.getAvailableUnits(item.waiter) }
 
+// getItems accepts a nil cart.
+func (cart *cart) getItems() []cartItem {
+	if cart == nil {
+		return nil
+	}
+	return cart.items
+}
+
 func (cart *cart) isCovered() bool { return !slices.ContainsFunc(cart.items, cartItem.isShort) }
 
 func (cart *cart) isObtainable() bool {
@@ -72,7 +80,7 @@ func (decider *decider) acquireCart(current *call, needed []protocol.Item) {
 		return
 	}
 	for _, item := range items {
-		if item.isShort() && decider.refuseIfSoldOut(item.pool, current, item.units) {
+		if item.isShort() && decider.refuseIfSoldOut(item.pool, current, item.units, items) {
 			return
 		}
 	}

@@ -92,6 +92,9 @@ func (decider *decider) listOptions(current *call, isNew bool) (options []option
 		}
 		next.maxUnits = max(next.freeUnits, min(item.Quantity, state.bounds[index].units))
 		next.reachableUnits = max(next.freeUnits, min(next.reachableUnits, next.maxUnits))
+		if slices.ContainsFunc(next.lineage, decider.isSaleUnknown) { // The option may be closed, so its bound refuses nothing yet.
+			next.maxUnits = item.Quantity
+		}
 		if options = append(options, next); next.freeUnits == item.Quantity {
 			break
 		}

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
@@ -41,7 +43,22 @@ func (leader *leader) makeDeadlineMillis(ttlMillis int64) int64 {
 func (leader *leader) getTimeToExpiry(record *ledger.Record) time.Duration {
 	byShardTime := time.Duration(record.GetDeadlineMillis())*time.Millisecond - leader.getShardTime()
 	byWallClock := time.Duration(record.GetExpiryMillis()-leader.now.WallMillis) * time.Millisecond
-	return min(max(byShardTime, byWallClock), byShardTime+maxWallClockWait)
+	remaining := min(max(byShardTime, byWallClock), byShardTime+maxWallClockWait)
+	if leader.mayPredateTerm(record) {
+		return max(remaining, leader.termStartedAt+timing.ExpiryGracePeriod-leader.now.Monotonic)
+	}
+	return remaining
+}
+
+// mayPredateTerm reports whether an earlier leader may have granted a hold. An extension hides the time of the grant.
+func (leader *leader) mayPredateTerm(record *ledger.Record) bool {
+	grantedAt := time.Duration(record.GetDeadlineMillis()-record.TTLMillis) * time.Millisecond
+	return record.ExtendedUntilMillis != 0 || grantedAt < leader.ShardClock.GetTime(leader.termStartedAt)
+}
+
+// isOverdueFor reports whether record is a hold that was due when the call arrived. The call may have waited since.
+func (leader *leader) isOverdueFor(current *call, record *ledger.Record) bool {
+	return record.State == protocol.StateHeld && leader.now.Monotonic+leader.getTimeToExpiry(record) <= current.arrivedAt
 }
 
 func (expiries *expiryScheduler) saveClock() {

@@ -1,6 +1,8 @@
 package allocator
 
 import (
+	"slices"
+
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/base/pathname"
@@ -18,23 +20,30 @@ type decider struct {
 	closings deadline.Queue[string]
 }
 
-// executeDecision gives a grant or adjustment id its one outcome, or replays it.
-func (decider *decider) executeDecision(current *call) {
-	request := &current.request
-	record, found, err := decider.ledger.GetRecord(request.ID)
-	if decider.recordError(err) {
-		return
-	}
-	if found {
+// executeDecision gives a grant or adjustment id its one outcome, or replays it. A replay reports the current state, so it
+// does nothing and returns true if the id's hold must expire first.
+func (decider *decider) executeDecision(current *call) (isOverdue bool) {
+	record, found, err := decider.ledger.GetRecord(current.request.ID)
+	switch {
+	case decider.recordError(err):
+	case found && decider.isOverdueFor(current, &record) && !decider.isIDFrozen(current.request.ID):
+		return true
+	case found:
 		decider.replayDecision(current, &record)
-		return
+	case current.request.Operation != protocol.OperationGrant || !decider.calls.rejectStaleCall(current):
+		decider.decideNewID(current)
 	}
+	return false
+}
+
+func (decider *decider) decideNewID(current *call) {
+	request := &current.request
 	if !pathname.IsSafe(request.ID) {
 		decider.calls.completeWithCode(current, protocol.CodeUnsafeName)
 		return
 	}
-	if current.isIDClosed && request.Operation == protocol.OperationGrant && !decider.ledger.GetPool(request.Pool).IsDeleted() {
-		record.Outcome = protocol.OutcomeCancelled
+	if current.isIDClosed && request.Operation == protocol.OperationGrant && !decider.areAllPoolsDeleted(request) {
+		record := ledger.Record{Outcome: protocol.OutcomeCancelled}
 		decider.ledger.PutRecord(request.ID, &record)
 		decider.completeDecision(current, &record, false)
 		return
@@ -68,6 +77,10 @@ func (decider *decider) executeDecision(current *call) {
 		}
 		decider.acquireUnits(pool, current)
 	}
+}
+
+func (decider *decider) areAllPoolsDeleted(request *protocol.Request) bool {
+	return !slices.ContainsFunc(request.ListItems(), func(item protocol.Item) bool { return !decider.ledger.GetPool(item.Pool).IsDeleted() })
 }
 
 // isAbsent reports whether this shard knows that the pool does not exist.
@@ -105,7 +118,7 @@ func (decider *decider) acquireUnits(pool *pool, current *call) {
 	switch units := current.getUnits(); {
 	case units <= pool.getSpareUnits():
 		decider.consumeUnits(pool, current)
-	case !decider.refuseIfSoldOut(pool, current, units):
+	case !decider.refuseIfSoldOut(pool, current, units, nil):
 		if parked := decider.calls.parkCall(pool, current); parked != nil {
 			decider.addWaiter(pool, parked, 0)
 		}
@@ -113,12 +126,13 @@ func (decider *decider) acquireUnits(pool *pool, current *call) {
 }
 
 // refuseIfSoldOut counts a new call that the shard has too few units for, and reports whether it has refused it.
-func (decider *decider) refuseIfSoldOut(pool *pool, current *call, units int64) bool {
+func (decider *decider) refuseIfSoldOut(pool *pool, current *call, units int64, items []cartItem) bool {
 	now := decider.now.Monotonic
 	// Counting only proven refusals would hide the demand during an invalidation, and cause the next.
 	decider.pools.getProof(pool).RecordShortage(now, units)
 	// With a decrement waiting, this request may be its match.
-	isRefused := pool.proof.ProvesSoldOut(now, current.arrivedAt, units) && (len(pool.decrements) == 0 || !decider.calls.canPark(pool, current))
+	isRefused := pool.proof.ProvesSoldOut(now, current.arrivedAt, units) && (len(pool.decrements) == 0 || !decider.calls.canPark(pool, current)) &&
+		!decider.hasUnknownSale(current, pool, items)
 	if isRefused {
 		failpoint.Count("refusal_from_held_lease")
 		decider.refuse(pool, current, units)

@@ -15,6 +15,7 @@ func (allocator *Allocator) Execute(now Time, caller Caller, request *protocol.R
 		return
 	}
 	allocator.decider.closeDueWindows()
+	allocator.dispatchResumedCalls() // A later call on one of their ids, or its expiry, must not overtake them.
 	allocator.expiries.expireLateHolds()
 	current := &call{caller: caller, request: *request, arrivedAt: now.Monotonic}
 	if !allocator.loader.deferCall(request.ID, current) {
@@ -28,7 +29,9 @@ func (allocator *Allocator) dispatch(current *call) {
 	}
 	switch current.request.Operation {
 	case protocol.OperationGrant, protocol.OperationAdjust:
-		allocator.decider.executeDecision(current)
+		if isOverdue := allocator.decider.executeDecision(current); isOverdue && allocator.editor.expireBeforeCall(current) {
+			allocator.dispatch(current)
+		}
 	case protocol.OperationGetGrant, protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease, protocol.OperationCancel, protocol.OperationExpire,
 		protocol.OperationAmend:
 		allocator.editor.executeOnGrant(current)
@@ -88,7 +91,11 @@ func (allocator *Allocator) Receive(now Time, envelope *protocol.Envelope) {
 	}
 	for index := range envelope.Demands {
 		demand := &envelope.Demands[index]
-		if pool := allocator.admitMessage(from, demand.Pool); pool != nil {
+		switch pool := allocator.admitMessage(from, demand.Pool); {
+		case pool == nil:
+		case demand.LacksAccount && allocator.mayBeClosed(pool.rights.Account.GetSale()):
+			allocator.reportSale(pool, from)
+		default:
 			pool.rights.HandleDemand(monotonic, from, demand)
 		}
 	}
@@ -127,8 +134,7 @@ func (allocator *Allocator) handleTransfer(from topology.ShardID, transfer *prot
 	if pool == nil {
 		return
 	}
-	allocator.pools.openAccount(pool, transfer.CreatedLimit)
-	allocator.sales.mergeSale(pool, transfer.CreatedLimit, transfer.Sale)
+	allocator.sales.openAccountWithSale(pool, transfer.CreatedLimit, transfer.Sale)
 	credited, err := pool.rights.HandleTransfer(allocator.now.Monotonic, from, transfer)
 	if err != nil {
 		allocator.haltShard(fmt.Sprintf("transfer from shard=%s: %v", allocator.Cluster.FormatShard(from), err))
@@ -145,7 +151,7 @@ func (allocator *Allocator) handlePoolNotice(from topology.ShardID, notice *prot
 	case protocol.PoolNoticeExists:
 		pool.isKnownToExist = true
 	case protocol.PoolNoticeUnknown:
-		pool.isUnknownAtBroker = true
+		pool.markUnknownAtBroker()
 	case protocol.PoolNoticeAbsent:
 		if notice.QueryTerm == allocator.Log.GetTerm() {
 			allocator.lifecycle.failAbsentWaiters(pool, notice.QueriedAt)
@@ -169,7 +175,7 @@ func (allocator *Allocator) handlePoolNotice(from topology.ShardID, notice *prot
 	}
 }
 
-// handleCounterNotice handles the notices that need the counters of a pool, which a deleted one lacks.
+// handleCounterNotice handles the notices that need the counters or the sale of a pool, which a deleted one lacks.
 func (allocator *Allocator) handleCounterNotice(pool *pool, from topology.ShardID, notice protocol.PoolNotice) {
 	switch notice.Kind {
 	case protocol.PoolNoticeOverdraftRequest:
@@ -183,6 +189,12 @@ func (allocator *Allocator) handleCounterNotice(pool *pool, from topology.ShardI
 		if pool.countPoll != nil && from.GetSiteIndex() < len(pool.countPoll.spareCounts) {
 			pool.countPoll.spareCounts[from.GetSiteIndex()] = notice.Units
 		}
+	case protocol.PoolNoticeSaleQuery:
+		if allocator.lifecycle.reportUnknownPool(pool, from); pool.rights.Account != nil {
+			allocator.reportSale(pool, from)
+		}
+	case protocol.PoolNoticeSaleReport:
+		allocator.sales.handleSaleReport(pool, notice)
 	case protocol.PoolNoticeUnitsQuery:
 		allocator.prover.HandleUnitsQuery(pool.name, pool.rights.Account, from)
 	case protocol.PoolNoticeUnitsReport:

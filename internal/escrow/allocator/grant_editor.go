@@ -33,6 +33,7 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 		editor.calls.completeWithCode(current, protocol.CodeIDConflict)
 	case operation == protocol.OperationExpire && !isHeld: // The row may be left from a deleted pool.
 		editor.ledger.RemoveHold(id, &record)
+	case !found && operation == protocol.OperationAmend && editor.calls.rejectStaleCall(current):
 	case !found || record.IsAdjustment:
 		editor.calls.completeWithCode(current, protocol.CodeGrantNotFound)
 	case operation == protocol.OperationExpire:
@@ -43,8 +44,10 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 		} else {
 			editor.postponedExpiries.Set(id, editor.now.Monotonic+remaining)
 		}
-	case isHeld && editor.now.Monotonic+editor.getTimeToExpiry(&record) <= current.arrivedAt: // It may have waited behind a release.
-		editor.expireOnDemand(current)
+	case editor.isOverdueFor(current, &record):
+		if editor.expireBeforeCall(current) {
+			editor.executeOnGrant(current)
+		}
 	case operation == protocol.OperationConfirm:
 		editor.executeConfirm(current, &record)
 	case operation == protocol.OperationExtend:
@@ -134,7 +137,7 @@ func (editor *grantEditor) executeExtension(current *call, record *ledger.Record
 	default:
 		saved = editor.decideExtension(request, record)
 	}
-	response := protocol.Response{Code: saved.Code, Replayed: isReplay}
+	response := protocol.Response{Code: saved.Code, Replayed: isReplay, Grant: protocol.Grant{State: saved.StateBeforeRelease}}
 	if saved.Code == protocol.CodeOK {
 		response.Grant = record.DescribeExtension(request.ID, &saved)
 	}
@@ -142,7 +145,7 @@ func (editor *grantEditor) executeExtension(current *call, record *ledger.Record
 }
 
 func (editor *grantEditor) decideExtension(request *protocol.Request, record *ledger.Record) ledger.ExtensionRecord {
-	extension := ledger.ExtensionRecord{TTLMillis: request.TTLMillis, Code: getHoldCode(record)}
+	extension := ledger.ExtensionRecord{TTLMillis: request.TTLMillis, Code: getHoldCode(record), StateBeforeRelease: editor.ledger.GetStateBeforeRelease(record)}
 	if extension.Code == protocol.CodeOK {
 		if !failpoint.IsEnabled("extension_not_applied") {
 			expiresAtMillis := editor.now.WallMillis + 1 + request.TTLMillis // WallMillis is rounded down.
@@ -198,15 +201,15 @@ func (editor *grantEditor) executeCancel(current *call, record *ledger.Record) {
 	editor.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Replayed: isReplay, Grant: record.Describe(current.request.ID)})
 }
 
-// expireOnDemand runs a call on an overdue hold after its expiry. If that has to wait, so does the call, which
-// would reveal it.
-func (editor *grantEditor) expireOnDemand(current *call) {
+// expireBeforeCall expires an overdue hold, and reports whether the call may run now. If the expiry has to wait, so does the
+// call, which would reveal it.
+func (editor *grantEditor) expireBeforeCall(current *call) (isAdmitted bool) {
 	failpoint.Count("expiry_precedes_call")
 	if !editor.dispatchExpiry(current.request.ID, true) {
 		editor.calls.completeWithCode(current, protocol.CodeOverloaded)
-	} else if editor.err == nil && editor.calls.admitCall(current) {
-		editor.executeOnGrant(current)
+		return false
 	}
+	return editor.err == nil && editor.calls.admitCall(current)
 }
 
 // dispatchExpiry reports false if the expiry had to wait, and found no slot.

@@ -107,12 +107,12 @@ func (calls *callTable) unparkCall(parked *call) {
 	calls.resumedCalls = append(calls.resumedCalls, parked.blockedCalls...)
 }
 
-// detachCall ends the wait of a call without a response, and returns a copy that has never waited.
+// detachCall ends the wait of a call without a response, and returns a copy that holds no slot.
 func (calls *callTable) detachCall(current *call) *call {
 	if current.isParked {
 		calls.unparkCall(current)
 	}
-	return &call{caller: current.caller, request: current.request, arrivedAt: current.arrivedAt, choice: current.choice}
+	return &call{caller: current.caller, request: current.request, arrivedAt: current.arrivedAt, choice: current.choice, isRestarted: true}
 }
 
 // restartCall runs a parked call again, before those that it has blocked.
@@ -120,6 +120,13 @@ func (calls *callTable) restartCall(parked *call) {
 	index := len(calls.resumedCalls)
 	restarted := calls.detachCall(parked)
 	calls.resumedCalls = slices.Insert(calls.resumedCalls, index, restarted)
+}
+
+// restartCallLast runs a parked call again as a new one, after those that it has blocked.
+func (calls *callTable) restartCallLast(parked *call) {
+	restarted := calls.detachCall(parked)
+	restarted.arrivedAt, restarted.isRestarted = calls.now.Monotonic, false
+	calls.resumedCalls = append(calls.resumedCalls, restarted)
 }
 
 // takeSlot returns a heap copy of a call, which holds a slot of the pool.
@@ -138,13 +145,18 @@ func (calls *callTable) releaseSlot(waiting *call) {
 	waiting.slotOwner = nil
 }
 
-// addBlockedCall queues a call until owner has finished. The only internal one is the one expiry of the id.
+// addBlockedCall queues a call until owner has finished. The only internal one is the one expiry of the id. It stays last,
+// because it is queued at the hold's deadline, and a confirm is timely until the real expiry.
 func (calls *callTable) addBlockedCall(owner, current *call) {
 	if !current.isInternal && (len(owner.blockedCalls) >= maxBlockedCalls || !calls.canPark(owner.slotOwner, current)) {
 		calls.rejectCall(owner.slotOwner, current)
 		return
 	}
-	owner.blockedCalls = append(owner.blockedCalls, calls.takeSlot(owner.slotOwner, current))
+	index := len(owner.blockedCalls)
+	if index > 0 && owner.blockedCalls[index-1].isInternal {
+		index--
+	}
+	owner.blockedCalls = slices.Insert(owner.blockedCalls, index, calls.takeSlot(owner.slotOwner, current))
 }
 
 // timeOutBlockedCalls responds to the calls blocked by one that has no timeout of its own.

@@ -34,10 +34,12 @@ type pool struct {
 
 	// These matter only while the shard has no account for the pool.
 	isKnownToExist    bool
+	hasObservedSale   bool
 	originSale        protocol.SaleStatus
 	isUnknownAtBroker bool
 	isKnownAsChild    bool
 	queryTimer        retry.Timer
+	nextSaleQueryAt   time.Duration
 	// tombstone is nil until this leader has started to spread a deletion.
 	tombstone *broadcast
 	// decreasePoll is the origin's latest one, or nil.

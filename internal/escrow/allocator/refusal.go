@@ -40,13 +40,37 @@ func isRevocableByAmendment(code protocol.Code) bool {
 	return code == protocol.CodeReleaseExceedsGrant || code == protocol.CodePoolNotInGrant
 }
 
-// saveRefusal saves a response that no record of an outcome implies.
+// isSavedWithGrant reports whether a refusal is part of a grant's records, which the deletion of its pools drops.
+func isSavedWithGrant(operation protocol.Operation, code protocol.Code) bool {
+	switch code {
+	case protocol.CodeSoldOut, protocol.CodeCancelled, protocol.CodeExpired, protocol.CodeReleased, protocol.CodeHeld, protocol.CodeConfirmed:
+		return operation != protocol.OperationCancel
+	default:
+		return false
+	}
+}
+
+// saveRefusal keeps every later copy of a call from contradicting its refusal.
 func (calls *callTable) saveRefusal(current *call, response *protocol.Response) {
 	result := ledger.Result{Code: response.Code, Pool: response.Grant.Pool}
 	switch {
-	case response.Replayed || !isRevocable(result.Code) && !isRevocableByAmendment(result.Code):
+	case result.Code == protocol.CodePoolClosed || result.Code == protocol.CodeTooManySaleCalls:
+		calls.ledger.RaiseCallWatermark(current.caller)
+	case isSavedWithGrant(current.request.Operation, result.Code):
+		calls.ledger.CloseID(&current.request)
+	case response.Replayed || !isRevocable(result.Code) && !isRevocableByAmendment(result.Code) && result.Code != protocol.CodeConfirmed:
 	case calls.ledger.GetResult(current.caller).Code != 0: // The code is for the copies of this call alone.
 	case current.isWriteWithID():
 		calls.ledger.SaveRefusal(&current.request, result)
 	}
+}
+
+// rejectStaleCall must precede the decision of a call whose refusal is not saved. It reports whether another copy of the call
+// may have had that refusal. The router then ignores the response, or repeats a call that is still pending under a new call id.
+func (calls *callTable) rejectStaleCall(current *call) bool {
+	isStale := !current.isRestarted && calls.ledger.IsBelowCallWatermark(current.caller)
+	if isStale {
+		calls.completeWithCode(current, protocol.CodeStaleCall)
+	}
+	return isStale
 }

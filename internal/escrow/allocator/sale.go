@@ -31,9 +31,12 @@ type saleAnnouncement struct {
 func (controller *saleController) executeSaleCall(current *call) {
 	pool := controller.pools.touchPool(current.request.Pool)
 	account, id, requested := pool.rights.Account, current.request.Query.SaleCallID, protocol.MakeSaleCall(&current.request)
+	saved, found := account.FindSaleCall(id)
 	switch {
 	case account.IsDeleted() || ledger.IsSaleCallRefused(account.GetSale(), id):
 		controller.calls.completeCall(current, &protocol.Response{Code: protocol.CodePoolNotFound, Replayed: !account.IsDeleted()})
+		return
+	case !found && controller.calls.rejectStaleCall(current):
 		return
 	case account == nil && controller.isOrigin(pool):
 		if response, err := controller.ledger.RefuseSaleCall(pool.name, id); !controller.recordError(err) {
@@ -44,7 +47,6 @@ func (controller *saleController) executeSaleCall(current *call) {
 		controller.calls.completeWithCode(current, protocol.CodeHomeUnreachable)
 		return
 	}
-	saved, found := account.FindSaleCall(id)
 	switch sale := account.GetSale(); {
 	case found && (saved.IsApplied || !saved.HasSameParameters(requested)):
 		current.isReplay = true
@@ -126,12 +128,7 @@ func (controller *saleController) reportPendingSites(announcement *saleAnnouncem
 // mergeSale starts the shard's part of the pool if it has none.
 func (controller *saleController) mergeSale(pool *pool, createdLimit int64, sale *protocol.Sale) {
 	if sale != nil {
-		controller.pools.openAccount(pool, createdLimit)
-		previous, hadParent := pool.rights.Account.GetSale().GetStatus(), pool.rights.Account.HasParent()
-		if pool.rights.Account.MergeSale(sale); !hadParent && pool.rights.Account.HasParent() {
-			controller.calls.restartSales(pool)
-		}
-		controller.applySaleChange(pool, previous)
+		controller.openAccountWithSale(pool, createdLimit, sale)
 	}
 }
 
@@ -158,8 +155,7 @@ func (controller *saleController) observeFloor(pool *pool, floor protocol.Floor)
 	if failpoint.IsEnabled("sold_out_before_opening") {
 		return
 	}
-	if pool.rights.Account == nil && floor.HasOrigin {
-		pool.originSale, pool.isKnownAsChild = floor.Sale, floor.HasParent
-		controller.decider.rejectWaitersIfClosed(pool)
+	if floor.HasOrigin {
+		controller.observeSale(pool, floor.Sale, floor.HasParent)
 	}
 }

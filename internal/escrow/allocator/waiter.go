@@ -71,6 +71,7 @@ func (decider *decider) resolveWaiters(pool *pool) (unitNeed broker.Need, proofN
 		pool.queryTimer.Reset()
 		return needs.units, needs.proof, deadline.Never
 	}
+	decider.querySale(pool)
 	decider.lifecycle.queryExistence(pool)
 	return needs.units, needs.proof, retry.GetNextTick(decider.now.Monotonic)
 }
@@ -92,13 +93,12 @@ func (decider *decider) reviewWaiters(pool *pool) (needs waiterNeeds) {
 		isTimedOut := age >= timing.ShardCallTimeout
 		switch {
 		case waiter.amendment != nil && now >= waiter.amendment.expiresAt:
-			waiter.arrivedAt = now // The hold expires first.
-			decider.calls.restartCall(waiter.call)
+			decider.calls.restartCallLast(waiter.call) // The hold expires first, unless a blocked call confirms or extends it.
 		case waiter.choice != nil && !isTimedOut && decider.hasBetterOption(waiter.call):
 			decider.restartChoice(waiter.call)
 		case waiter.isReserved && len(pool.decrements) > 0, waiter.expectsRelease && age < timing.MaxReservationTime:
 			failpoint.Count("grant_waits_for_pending_release")
-		case isShort && pool.proof.ProvesSoldOut(now, waiter.arrivedAt, units):
+		case isShort && pool.proof.ProvesSoldOut(now, waiter.arrivedAt, units) && !decider.hasUnknownSale(waiter.call, pool, waiter.cart.getItems()):
 			decider.refuse(pool, waiter.call, units)
 		case isShort && exceedsReachableUnits(now, estimate, waiter) && !isTimedOut && estimate.ValidAt < waiter.arrivedAt:
 			needs.proof.AddRequest(units, waiter.arrivedAt, waiter.isMatchable(pool)) // A release may have followed the estimate.
@@ -152,10 +152,12 @@ func (decider *decider) addNeeds(pool *pool, waiter *waiter, estimate proof.Esti
 		decider.setObtainable(waiter, mayBeCovered && (pool.rights.Account != nil || pool.isKnownToExist || estimate.FreeUnits > 0))
 		isDemanded = waiter.cart.gatherItem(waiter.itemIndex, &needs.units)
 	}
-	if isDemanded && !needsBound {
-		needs.units.Add(units, units)
+	if !decider.awaitsOtherSale(waiter, pool) {
+		if isDemanded && !needsBound {
+			needs.units.Add(units, units)
+		}
+		decider.updateClaim(pool, waiter, estimate, isShort, &needs.units)
 	}
-	decider.updateClaim(pool, waiter, estimate, isShort, &needs.units)
 	if need := &needs.proof; isShort {
 		need.AddRequest(units, waiter.arrivedAt, waiter.isMatchable(pool))
 		need.RequestsEstimate = need.RequestsEstimate || age >= timing.GatherTimeout

@@ -124,15 +124,15 @@ func (saved *AmendmentRecord) MatchesRequest(request *protocol.Request) bool {
 	return saved.Request.RequiredState == request.Cart.RequiredState && slices.Equal(saved.Request.Items, request.Cart.Items)
 }
 
-// PutAmendment saves the result of an amendment id. A later amendment can make the grant outlive its present pools, so the
-// result also lives as long as any pool in which a repeat could take effect.
+// PutAmendment saves the result of an amendment id. The header also lists the pools in which a repeat could take effect,
+// which keeps a result that is not permanent.
 func (ledger *Ledger) PutAmendment(request *protocol.Request, grant *Record, code protocol.Code, result protocol.Grant) {
-	owner := Record{Items: slices.Collect(grant.RangeItems), Order: grant.Order}
+	owner := Record{Items: slices.Collect(grant.RangeItems), Order: grant.Order, Remaining: grant.Remaining}
 	for _, item := range request.Cart.Items {
 		owner.findOrAddItem(item.Pool)
 	}
 	saved := AmendmentRecord{FirstPool: grant.GetFirstItem().Pool, Request: *request.Cart, Code: code, Grant: result}
-	ledger.putDependentRecord(getAmendmentKey(request), &owner, change{}, ledger.encode(&saved))
+	ledger.putResultRecord(getAmendmentKey(request), &owner, ledger.encode(&saved))
 }
 
 func getAmendmentKey(request *protocol.Request) string {

@@ -43,6 +43,7 @@ const (
 	retentionRowPrefix     = "f" // + big-endian PoolRow.PurgeGeneration: the time of that purge, until the pool is freed
 	childRowPrefix         = "c" // + parent's name + "\x00" + child's name: false once the child is known to have another parent
 	resultRowPrefix        = "a" // + big-endian slot: ResultRow
+	watermarkRowPrefix     = "w" // + big-endian node: the big-endian call ids of its callWatermarks. From cluster version 9
 	handoffTotalsRowPrefix = "x" // + pool name + "\x00" + big-endian peer: HandoffTotals
 )
 
@@ -335,6 +336,8 @@ type ExtensionRecord struct {
 	Remaining       []int64
 	// AddedUnits is Order.AddedUnits at that time.
 	AddedUnits []int64
+	// StateBeforeRelease accompanies CodeReleased: see GetStateBeforeRelease.
+	StateBeforeRelease protocol.State
 }
 
 // CartReleaseRow is a release, cancel, expiry or amendment of a cart that has items left to return. It locks the grant's id.

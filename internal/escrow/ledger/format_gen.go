@@ -352,8 +352,8 @@ func (z DeletionRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExtensionRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.TTLMillis)
 	o = msgp.AppendUint8(o, uint8(z.Code))
 	o = msgp.AppendInt64(o, z.ExpiresAtMillis)
@@ -365,6 +365,7 @@ func (z *ExtensionRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.AddedUnits {
 		o = msgp.AppendInt64(o, z.AddedUnits[za0002])
 	}
+	o = msgp.AppendUint8(o, uint8(z.StateBeforeRelease))
 	return
 }
 
@@ -455,6 +456,18 @@ func (z *ExtensionRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StateBeforeRelease")
+				return
+			}
+			z.StateBeforeRelease = protocol.State(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -469,7 +482,7 @@ func (z *ExtensionRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExtensionRecord) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Remaining) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.AddedUnits) * (msgp.Int64Size))
+	s = 1 + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Remaining) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.AddedUnits) * (msgp.Int64Size)) + msgp.Uint8Size
 	return
 }
 

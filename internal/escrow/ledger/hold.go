@@ -137,7 +137,7 @@ func (ledger *Ledger) GetExtension(grantID, extensionID string, grant *Record) (
 
 // PutExtension saves the result of an extension id.
 func (ledger *Ledger) PutExtension(grantID, extensionID string, grant *Record, extension ExtensionRecord) {
-	ledger.putDependentRecord(getExtensionKey(grantID, extensionID), grant, change{}, ledger.encode(&extension))
+	ledger.putResultRecord(getExtensionKey(grantID, extensionID), grant, ledger.encode(&extension))
 }
 
 func getExtensionKey(grantID, extensionID string) string {

@@ -41,6 +41,7 @@ type Ledger struct {
 	// unfinishedRows is what remains of a copy of unfinishedIndex.
 	unfinishedRows rowtable.Index
 	results        resultTable
+	watermarks     callWatermarks
 	loadedHandoffs []LoadedHandoff
 	// cartReleases is by grant id.
 	cartReleases map[string]*CartReleaseRow
@@ -70,6 +71,7 @@ func Load(store Store) (*Ledger, error) {
 		store: store, incarnations: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{},
 		poppedHolds: map[string][]string{}, cartReleases: map[string]*CartReleaseRow{}, childRows: map[string]map[string]bool{},
 		holds: rows.GetIndex(expiryIndex).Clone(), unfinishedRows: rows.GetIndex(unfinishedIndex).Clone(),
+		watermarks: callWatermarks{byNode: map[topology.NodeID][]uint64{}},
 	}
 	var firstErr error
 	for key := range rows.GetIndex(preloadIndex).RangeKeys(0) {
@@ -103,6 +105,8 @@ func (ledger *Ledger) loadRow(key string, value []byte) (err error) {
 		_, err = ledger.clock.UnmarshalMsg(value)
 	case deletionRowPrefix:
 		_, err = ledger.deletions.UnmarshalMsg(value)
+	case watermarkRowPrefix:
+		err = ledger.watermarks.loadRow(suffix, value)
 	case resultRowPrefix:
 		var row ResultRow
 		_, err = row.UnmarshalMsg(value)
@@ -118,7 +122,7 @@ func (ledger *Ledger) SetClusterVersion(version protocol.Version) { ledger.clust
 
 // HasUnflushedRows reports whether Flush would write anything.
 func (ledger *Ledger) HasUnflushedRows() bool {
-	return len(ledger.dirtyPools)+len(ledger.dirtyCartIDs) > 0 || ledger.isClockDirty
+	return len(ledger.dirtyPools)+len(ledger.dirtyCartIDs)+len(ledger.watermarks.dirtyNodes) > 0 || ledger.isClockDirty
 }
 
 // Flush writes each changed pool, link and cart release to the open batch, once. It must precede every proposal,
@@ -140,6 +144,7 @@ func (ledger *Ledger) Flush() {
 	}
 	ledger.dirtyPools = ledger.dirtyPools[:0]
 	ledger.flushCartReleases()
+	ledger.flushCallWatermarks()
 	ledger.flushClock()
 }
 

@@ -71,6 +71,15 @@ func (ledger *Ledger) SaveConfirmRefusal(id string, record *Record) (isReplay bo
 	return isReplay, err
 }
 
+// GetStateBeforeRelease returns the Grant.State of a new CodeReleased for an extension or an amendment. It selects the text of
+// the refusal, which a node of version 8 would not replay identically.
+func (ledger *Ledger) GetStateBeforeRelease(record *Record) protocol.State {
+	if record.State == protocol.StateReleased && (record.TTLMillis == 0 || record.ConfirmedUnits > 0) && ledger.clusterVersion >= protocol.Version9 {
+		return protocol.StateConfirmed
+	}
+	return protocol.StateNone
+}
+
 // SaveDecrease saves the record of an adjustment that has lowered the limit.
 func (ledger *Ledger) SaveDecrease(id string, record *Record) {
 	record.Outcome = protocol.OutcomeGranted
@@ -133,7 +142,7 @@ func (ledger *Ledger) GetRelease(grantID, releaseID string, grant *Record) (rele
 
 // PutRelease saves the result of a release id.
 func (ledger *Ledger) PutRelease(grantID, releaseID string, grant *Record, release ReleaseRecord) {
-	ledger.putDependentRecord(getReleaseKey(grantID, releaseID), grant, change{}, ledger.encode(&release))
+	ledger.putResultRecord(getReleaseKey(grantID, releaseID), grant, ledger.encode(&release))
 }
 
 func getReleaseKey(grantID, releaseID string) string {

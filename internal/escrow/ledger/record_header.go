@@ -16,8 +16,9 @@ const (
 	// headerMarker starts no MessagePack value, and therefore no value without a header.
 	headerMarker = 0xc1
 	// The fixed part is the marker, the time, the event type and the number of pools.
-	headerTimeSize  = 6
-	fixedHeaderSize = 3 + headerTimeSize
+	headerTimeSize    = 6
+	fixedHeaderSize   = 3 + headerTimeSize
+	headerFlagsOffset = 1 + headerTimeSize
 	// permanentFlag shares the byte of the event type.
 	permanentFlag = 0x80
 )
@@ -115,7 +116,7 @@ func splitRecord(value []byte) (header recordHeader, body []byte, err error) {
 	if len(value) < fixedHeaderSize {
 		return header, nil, newHeaderError(value)
 	}
-	flags, poolCount := value[fixedHeaderSize-2], value[fixedHeaderSize-1]
+	flags, poolCount := value[headerFlagsOffset], value[headerFlagsOffset+1]
 	header = recordHeader{
 		isPresent: true, isPermanent: flags&permanentFlag != 0, eventType: protocol.EventType(flags &^ permanentFlag),
 		timeMillis: int64(binary.LittleEndian.Uint64(value[1:]) & (1<<(8*headerTimeSize) - 1)),

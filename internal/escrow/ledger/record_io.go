@@ -84,6 +84,16 @@ func (ledger *Ledger) putDependentRecord(key string, owner *Record, cause change
 	ledger.store.PutRecord(key, ledger.recordBuffer)
 }
 
+// putResultRecord saves the result of a call on grant. While the grant has units, an amendment can add pools that outlive
+// those of the header, and compaction sees only the header. The result is then permanent.
+func (ledger *Ledger) putResultRecord(key string, grant *Record, body []byte) {
+	ledger.recordBuffer = append(ledger.appendHeader(ledger.recordBuffer[:0], grant, &change{}), body...)
+	if grant.Remaining > 0 && ledger.clusterVersion >= protocol.Version9 { // An older leader would replay it for a reused id.
+		ledger.recordBuffer[headerFlagsOffset] |= permanentFlag
+	}
+	ledger.store.PutRecord(key, ledger.recordBuffer)
+}
+
 // putPoolRecord saves a record that lives as long as pool does.
 func (ledger *Ledger) putPoolRecord(key, pool string, body []byte) {
 	ledger.putDependentRecord(key, &Record{Pool: pool}, change{}, body)
@@ -104,10 +114,19 @@ func (ledger *Ledger) getRecordBody(key string) (body []byte, found bool, err er
 	return body, found, err
 }
 
-// getDependentRecord ignores a record without a header that an earlier grant with the id of owner has left.
+// getDependentRecord ignores what an earlier grant with the id of owner has left. The first pool identifies a grant: it never
+// changes, the id is unused only after its deletion, and a deleted pool grants nothing.
 func (ledger *Ledger) getDependentRecord(key string, owner *Record) (body []byte, found bool, err error) {
 	header, body, found, err := ledger.readRecord(key)
-	return body, found && (header.isPresent || owner.PredatesHeaders), err
+	switch firstPool, _, _ := decodeHeaderPool(header.pools); {
+	case !header.isPresent:
+		found = found && owner.PredatesHeaders
+	case owner.Outcome == protocol.OutcomeGranted && string(firstPool) == owner.GetFirstItem().Pool:
+		found = true // Also an obsolete result of version 8, until compaction drops it.
+	default:
+		found = found && !header.isPermanent
+	}
+	return body, found, err
 }
 
 func (ledger *Ledger) decodeDependentRecord(key string, owner *Record, target msgp.Unmarshaler) (found bool, err error) {

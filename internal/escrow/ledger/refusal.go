@@ -32,13 +32,27 @@ func (ledger *Ledger) SaveRefusal(request *protocol.Request, refusal Result) {
 	if err != nil || saved.Code != 0 {
 		return
 	}
+	ledger.store.PutRecord(GetRefusalMarkerKey(request.ID), msgp.AppendBool(nil, isClosed || isWriteToGrant(request)))
+	ledger.store.PutRecord(GetRefusalKey(request), encodeResult(refusal))
+}
+
+// CloseID is SaveRefusal for a refusal that lasts only as long as its grant. It ignores a request that is no write to a grant.
+func (ledger *Ledger) CloseID(request *protocol.Request) {
+	if !isWriteToGrant(request) {
+		return
+	}
+	if _, isClosed, err := ledger.GetRefusal(request); err == nil && !isClosed {
+		ledger.store.PutRecord(GetRefusalMarkerKey(request.ID), msgp.AppendBool(nil, true))
+	}
+}
+
+func isWriteToGrant(request *protocol.Request) bool {
 	switch request.Operation {
 	case protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease, protocol.OperationCancel, protocol.OperationAmend:
-		isClosed = true
+		return true
 	default:
+		return false
 	}
-	ledger.store.PutRecord(GetRefusalMarkerKey(request.ID), msgp.AppendBool(nil, isClosed))
-	ledger.store.PutRecord(GetRefusalKey(request), encodeResult(refusal))
 }
 
 // GetRefusalMarkerKey returns the key of the record that an id has if any of its requests was refused.

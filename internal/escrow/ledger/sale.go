@@ -84,9 +84,9 @@ func hashSaleCallID(id string) [16]byte {
 	return [16]byte(hash[:])
 }
 
-// FindSaleCall returns the call with an id.
+// FindSaleCall returns the call with an id. It accepts a nil pool.
 func (pool *Pool) FindSaleCall(id string) (call protocol.SaleCall, found bool) {
-	if sale, hash := pool.saleRow.sale, hashSaleCallID(id); sale != nil {
+	if sale, hash := pool.GetSale(), hashSaleCallID(id); sale != nil {
 		if index := slices.IndexFunc(sale.Calls, func(call protocol.SaleCall) bool { return call.IDHash == hash }); index >= 0 {
 			return sale.Calls[index], true
 		}

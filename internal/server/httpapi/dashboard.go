@@ -58,7 +58,7 @@ func (metrics *metrics) readCounters() dashboard.Counters {
 	counters.Responses.Granted, counters.Responses.SoldOut = readResponseCount(protocol.CodeOK), readResponseCount(protocol.CodeSoldOut)
 	counters.Responses.Closed = readResponseCount(protocol.CodePoolClosed)
 	for code := range protocol.Code(len(refusals)) {
-		if code.IsRetryable() {
+		if code.IsRetryable() && refusals[code].problem != nil { // Only a router gets the others.
 			counters.Responses.Unavailable += readResponseCount(code)
 		}
 	}

@@ -94,8 +94,9 @@ var refusals = [...]refusal{
 		strings.Join(pathname.PoolRouteSegments, ", ") + ", because a proxy that decodes the path would address another pool"},
 	protocol.CodePoolClosed: {newProblem(http.StatusLocked, "pool_closed", ""), true, "is closed; the same id can be granted once it opens"},
 	protocol.CodeOutOfScope: {ProblemForbidden, false, "has a pool or a channel outside the token's scope"},
-	protocol.CodeTooManySaleCalls: {problemInvalidRequest, true, fmt.Sprintf("has reached its limit of %d open and close calls, of %d calls before a placement or a schedule, or of %d windows",
-		protocol.MaxSaleCalls, protocol.MaxCallsBeforePlacement, protocol.MaxPoolWindows)},
+	protocol.CodeTooManySaleCalls: {problemInvalidRequest, true, fmt.Sprintf("has reached its limit of %d calls before an open or close that changes nothing, "+
+		"of %d before any open, of %d before a placement or a schedule, or of %d windows",
+		protocol.MaxSaleCalls, protocol.MaxCallsBeforeReopening, protocol.MaxCallsBeforePlacement, protocol.MaxPoolWindows)},
 	protocol.CodeOtherParent: {newProblem(http.StatusConflict, "pool_exists", ""), true, "was created with another parent, or with none"},
 	protocol.CodePoolHasChildren: {newProblem(http.StatusConflict, "pool_in_use", ""), true,
 		"is a child of the pool, and must be deleted first; if its creation was interrupted, repeat that before"},
@@ -167,6 +168,9 @@ func appendRefusal(output []byte, request *protocol.Request, response *protocol.
 	explanation := refusal.explanation
 	if request.Operation == protocol.OperationDeletePool && request.Query.DeletionKey == "" {
 		explanation = cmp.Or(keylessDeletionExplanations[response.Code], explanation)
+	}
+	if response.Code == protocol.CodeReleased && response.Grant.State == protocol.StateConfirmed {
+		explanation = "was confirmed, and has since been released"
 	}
 	output = append(output, refusal.problem.prefix...)
 	output = append(output, subject...)

@@ -116,7 +116,8 @@ func TestDeletionFreesOnlyItsOwnRecords(t *testing.T) {
 	scenario.RunFor(2 * progressDelay)
 	scenario.waitForCompaction()
 	const releaseRecordCount, refusalRecordCount, deletionRecordCount, purgeRecordCount, creationRecordCount = 2, 2 * 2, 1, 3, 2
-	expected := int64(3 * (len(keptIDs) + releaseRecordCount + refusalRecordCount + deletionRecordCount + purgeRecordCount + creationRecordCount))
+	permanentResultCount := len(deletedIDs) // Each partial release left units that an amendment could have exchanged.
+	expected := int64(3 * (len(keptIDs) + permanentResultCount + releaseRecordCount + refusalRecordCount + deletionRecordCount + purgeRecordCount + creationRecordCount))
 	scenario.require(scenario.countRecords() == expected, "recordCount=%d, expected %d", scenario.countRecords(), expected)
 	for _, id := range scenario.GetCluster().ListShards() {
 		scenario.nodes[laggingNode].process.engine.GetReplicaManager().RangeCommittedRows(id, func(key string, value []byte) {

@@ -1,0 +1,71 @@
+package allocator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
+)
+
+var holdCompletions = []protocol.Request{
+	{Operation: protocol.OperationConfirm, ID: "order"},
+	{Operation: protocol.OperationExtend, ID: "order", ReleaseID: "payment", TTLMillis: hourMillis},
+}
+
+// The wall clock stands still, so the hold's expiry is queued after 1 s, and is due maxWallClockWait later.
+func TestCompletionBehindAmendmentsIsJudgedByItsArrival(t *testing.T) {
+	for _, request := range holdCompletions {
+		for delay, expected := range map[time.Duration]protocol.Code{
+			700 * time.Millisecond: protocol.CodeOK, 1300 * time.Millisecond: protocol.CodeOK, 1600 * time.Millisecond: protocol.CodeExpired,
+		} {
+			linked := newLinkedShards(t)
+			linked.createPool(linkedPool, 100, false)
+			linked.createPool("extra", 10, false)
+			shard := linked.getShard(linked.cluster.GetBroker(linkedPool, 1))
+			shard.execute(protocol.OperationGrant, "earlier", 1)
+			linked.runFor(100 * time.Millisecond)
+			shard.executeRequest(protocol.Request{Operation: protocol.OperationGrant, ID: "order", Pool: linkedPool, Quantity: 1, TTLMillis: 1000})
+			linked.shards[0].sendDelay, linked.shards[1].sendDelay = time.Hour, time.Hour
+			for _, amendmentID := range []string{"first", "second"} {
+				shard.executeRequest(makeAmendment("order", amendmentID, protocol.Item{Pool: "extra", Quantity: 1}))
+			}
+			linked.runFor(delay)
+			callID := shard.executeRequest(request)
+			if linked.runFor(2 * time.Second); linked.codes[callID] != expected {
+				t.Errorf("request=%+v after delay=%v has code=%v, expected %v", request, delay, linked.codes[callID], expected)
+			}
+		}
+	}
+}
+
+func TestNewLeaderWaitsForCompletionsBeforeItExpiresHolds(t *testing.T) {
+	for _, request := range holdCompletions {
+		for delay, expected := range map[time.Duration]protocol.Code{
+			timing.CallResendInterval + timing.SiteRoundTrip: protocol.CodeOK, timing.ExpiryGracePeriod: protocol.CodeExpired,
+		} {
+			shard := newSingleShard(t)
+			shard.createPools(10, testPool)
+			shard.expectCode(protocol.CodeOK, makeCart("order", 1000, testPool))
+			follower := shard.allocator.Config
+			follower.ShardClock.ObserveRows(shard.now.Monotonic, shard.rows)
+			shard.term, shard.now = shard.term+1, Time{Monotonic: shard.now.Monotonic + 1200*time.Millisecond, WallMillis: 1200}
+			var err error
+			if shard.allocator, err = New(shard.now, follower); err != nil {
+				t.Fatal(err)
+			}
+			shard.runIterations(int(delay.Milliseconds()))
+			shard.expectCode(expected, request)
+		}
+	}
+}
+
+func TestReplayExpiresAnOverdueHold(t *testing.T) {
+	shard, hold := newSingleShard(t), makeCart("order", 100, testPool)
+	shard.createPools(10, testPool)
+	shard.expectCode(protocol.CodeOK, hold)
+	shard.now = Time{Monotonic: shard.now.Monotonic + 200*time.Millisecond, WallMillis: 200}
+	if replay := shard.expectCode(protocol.CodeOK, hold); !replay.Replayed || replay.GrantState != protocol.StateExpired {
+		t.Errorf("response=%+v, expected a replay with GrantState=%v", replay, protocol.StateExpired)
+	}
+}

@@ -1,0 +1,13 @@
+# The refusal of a conditional cancel was not replayed
+
+**Found by** a model that checked a record of requests against the promises.
+
+**Symptom.** A cancel with `if_state` got `409 confirmed`. After a refund, its repeat got `200`.
+
+**Cause.** The response followed from the grant's current state, and nothing saved it.
+
+**Fix.** It is saved like any other refusal of a write. An older leader replays that record too, so it needs no gate.
+
+**Cost.** Two short records for each such refusal, which a deletion does not free.
+
+**Test.** `TestNoCopyOfACallContradictsItsFinalResponse` failed before.
