@@ -18,7 +18,7 @@ import (
 
 // TestMain lets a dev cluster run the test binary as its nodes, and bench as its proxies.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && (os.Args[1] == "serve" || os.Args[1] == "proxy") {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		err := NewRootCommand().ExecuteContext(ctx)
 		stop()

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/cluster/config"
 )
 
 const followWaitTime = 10 * time.Second
@@ -42,7 +42,7 @@ func newEventsCommand() *cobra.Command {
 
 // printEvents applies --timeout to each page. With --follow it retries until it is interrupted.
 func (printer *eventPrinter) printEvents(_ context.Context, remote *remote, _ []string) error {
-	if err := printer.loadCursor(); err != nil {
+	if err := errors.Join(printer.loadCursor(), terminateTornLine(remote.command.OutOrStdout())); err != nil {
 		return err
 	}
 	if printer.isFollowing {
@@ -95,7 +95,10 @@ func (printer *eventPrinter) printPage(command *cobra.Command, page *client.Even
 	if err := output.Flush(); err != nil || printer.cursorFile == "" || page.NextCursor == printer.query.Cursor {
 		return err
 	}
-	if err := renameio.WriteFile(printer.cursorFile, []byte(page.NextCursor+"\n"), 0o600); err != nil {
+	if err := syncOutput(command.OutOrStdout()); err != nil {
+		return err
+	}
+	if err := config.ReplaceFile(printer.cursorFile, []byte(page.NextCursor+"\n"), 0o600); err != nil {
 		return fmt.Errorf("--cursor-file: %w", err)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/escrowd/escrowd/internal/base/durable"
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -59,7 +60,7 @@ func (options *initOptions) initializeCluster(output io.Writer, siteArguments []
 	if err := file.Validate(); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(options.directory, 0o755); err != nil {
+	if err := durable.CreateDirectory(options.directory, 0o755); err != nil {
 		return err
 	}
 	if err := config.RunLocked(file.Path, func() error { return options.writeFiles(file) }); err != nil {

@@ -197,25 +197,6 @@ func connectWithHedging(ctx context.Context, config client.Config) (connection *
 	return connection, err
 }
 
-func (flags *remoteFlags) completePoolName(command *cobra.Command, arguments []string, prefix string) ([]string, cobra.ShellCompDirective) {
-	if len(arguments) > 0 {
-		return nil, cobra.ShellCompDirectiveNoFileComp
-	}
-	ctx, cancel := context.WithTimeout(command.Context(), connectTimeout)
-	defer cancel()
-	connection, err := flags.connectClient(ctx)
-	if err != nil {
-		return nil, cobra.ShellCompDirectiveError
-	}
-	defer connection.Close()
-	list, _ := connection.FindPools(ctx, client.PoolFilter{Prefix: prefix}) // A failure offers no names.
-	var names []string
-	for _, pool := range list.Pools {
-		names = append(names, pool.Name)
-	}
-	return names, cobra.ShellCompDirectiveNoFileComp
-}
-
 // printResult prints document with --json, and otherwise the tables.
 func (remote *remote) printResult(document any, tables ...*table) error {
 	output := remote.command.OutOrStdout()

@@ -32,10 +32,11 @@ func newTokenIssueCommand() *cobra.Command {
 			secret, err = tokens.IssueToken(arguments[0], role, scope)
 			return err
 		})
-		if err == nil {
-			_, err = fmt.Fprintln(command.OutOrStdout(), secret)
+		if err != nil {
+			return err
 		}
-		return err
+		_, err = fmt.Fprintln(command.OutOrStdout(), secret)
+		return errors.Join(err, syncOutput(command.OutOrStdout()))
 	}))
 }
 

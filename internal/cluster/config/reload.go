@@ -3,13 +3,16 @@ package config
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/durable"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -119,6 +122,17 @@ func WatchFiles(ctx context.Context, paths []string, reload func() error, report
 		if err = reload(); err != nil && hasChanged {
 			reportError(err)
 		}
+		if hasChanged {
+			syncCopiedFiles(paths)
+		}
+	}
+}
+
+// syncCopiedFiles keeps a power loss from reverting what has been loaded, because scp and rsync sync nothing. It ignores errors,
+// since the files may be on a read-only file system.
+func syncCopiedFiles(paths []string) {
+	for _, path := range paths {
+		_ = errors.Join(durable.SyncPath(path), durable.SyncPath(filepath.Dir(resolveLinks(path))))
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/escrowd/escrowd/internal/base/durable"
 )
 
 // ReadText returns a file that an operator may have saved, in UTF-8 without a byte order mark.
@@ -32,7 +34,7 @@ func DecodeText(content []byte) ([]byte, error) {
 	return text, err
 }
 
-// ReplaceFile replaces the file at path, or the target of a symbolic link, atomically. An existing file keeps its
+// ReplaceFile replaces the file at path, or the target of a symbolic link, atomically and durably. An existing file keeps its
 // permissions and its owner, or a node could not read what root has edited.
 func ReplaceFile(path string, content []byte, mode os.FileMode) error {
 	path = resolveLinks(path)
@@ -50,7 +52,10 @@ func ReplaceFile(path string, content []byte, mode os.FileMode) error {
 	if _, err := file.Write(content); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return durable.SyncPath(filepath.Dir(path))
 }
 
 // copyOwnership fails if the owner or the group of previous cannot be kept, and would no longer be able to read file.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/escrowd/escrowd/internal/base/durable"
 	"github.com/escrowd/escrowd/internal/cluster/config"
 )
 
@@ -116,7 +117,7 @@ func encodePEM(blocks ...*pem.Block) (content []byte) {
 }
 
 func writePEM(path string, mode os.FileMode, content []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := durable.CreateDirectory(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
 	return config.ReplaceFile(path, content, mode)

@@ -1,11 +1,9 @@
 package credentials
 
 import (
-	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/escrowd/escrowd/internal/base/durable"
 	"github.com/escrowd/escrowd/internal/cluster/config"
 )
 
@@ -24,7 +22,7 @@ func CreateAll(file *config.File) error {
 		TokensFile:           "credentials/tokens.toml",
 	}
 	privateDirectory := file.ResolvePath(PrivateDirectory)
-	if err := os.MkdirAll(privateDirectory, 0o700); err != nil {
+	if err := durable.CreateDirectory(privateDirectory, 0o700); err != nil {
 		return err
 	}
 	authority, err := CreateAuthority(file.ResolvePath(DefaultAuthorityPath))
@@ -46,7 +44,7 @@ func CreateAll(file *config.File) error {
 		if err != nil {
 			return err
 		}
-		if err := renameio.WriteFile(filepath.Join(privateDirectory, role.String()+".token"), []byte(secret+"\n"), 0o600); err != nil {
+		if err := config.ReplaceFile(filepath.Join(privateDirectory, role.String()+".token"), []byte(secret+"\n"), 0o600); err != nil {
 			return err
 		}
 	}

@@ -146,12 +146,29 @@ func (store *Store) reloadTokens() error {
 	if err != nil {
 		return fmt.Errorf("security.tokens_file: %w", err)
 	}
+	err = store.keepLastScope(tokens.Tokens)
 	tokensByDigest := map[Digest]Token{}
 	for _, token := range tokens.Tokens {
 		tokensByDigest[token.Digest] = token
 	}
 	store.tokens.Store(&tokensByDigest)
-	return nil
+	return err
+}
+
+// keepLastScope restores the scope that the last of tokens has lost, and reports that. Earlier releases wrote a scope after its
+// digest, so a prefix of their file can be valid without it.
+func (store *Store) keepLastScope(tokens []Token) error {
+	loaded := store.tokens.Load()
+	if loaded == nil || len(tokens) == 0 {
+		return nil
+	}
+	last := &tokens[len(tokens)-1]
+	scope := (*loaded)[last.Digest].Scope
+	if last.Scope.IsRestricted() || !scope.IsRestricted() {
+		return nil
+	}
+	last.Scope = scope
+	return fmt.Errorf("security.tokens_file: %s may be truncated, so token name=%q keeps its scope; for an unrestricted token, issue a new one", store.tokensPath, last.Name)
 }
 
 // Authenticate returns the stored form of a bearer token. The lookup is by digest, so its timing reveals

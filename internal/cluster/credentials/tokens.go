@@ -59,10 +59,11 @@ func (digest *Digest) UnmarshalText(text []byte) error {
 
 // Token is the stored form of a bearer token.
 type Token struct {
-	Name   string `toml:"name"`
-	Role   Role   `toml:"role"`
+	Name  string `toml:"name"`
+	Role  Role   `toml:"role"`
+	Scope Scope  `toml:"scope,inline,omitempty"`
+	// Digest is mandatory and encoded last, so that a truncated entry is invalid.
 	Digest Digest `toml:"sha256"`
-	Scope  Scope  `toml:"scope,inline,omitempty"`
 }
 
 // TokenList is the content of the tokens file.

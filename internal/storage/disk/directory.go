@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/escrowd/escrowd/internal/base/durable"
 )
 
 // ErrLocked reports that the directory is already open.
@@ -20,9 +22,16 @@ type Directory struct {
 
 // OpenDirectory creates path if missing and locks it until Close or process
 // exit. It returns ErrLocked if the lock is held.
-func OpenDirectory(path string) (*Directory, error) {
+func OpenDirectory(path string) (*Directory, error) { return openDirectory(path, lockFile) }
+
+// OpenLockedDirectory is OpenDirectory for a caller that holds the lock through a descriptor of its own.
+func OpenLockedDirectory(path string) (*Directory, error) {
+	return openDirectory(path, func(*os.File) error { return nil })
+}
+
+func openDirectory(path string, lock func(*os.File) error) (*Directory, error) {
 	path = filepath.Clean(path)
-	if err := createDirectory(path); err != nil {
+	if err := durable.CreateDirectory(path, 0o700); err != nil {
 		return nil, err
 	}
 	handle, err := os.Open(path)
@@ -30,7 +39,7 @@ func OpenDirectory(path string) (*Directory, error) {
 		return nil, err
 	}
 	// A lock on the directory itself cannot be lost by deleting a lock file.
-	if err = lockFile(handle); err == nil {
+	if err = lock(handle); err == nil {
 		err = syncExistingFiles(path)
 	}
 	if err != nil {
@@ -69,26 +78,6 @@ func lockFile(file *os.File) error {
 		return ErrLocked
 	}
 	return err
-}
-
-// createDirectory is os.MkdirAll with every new directory entry made durable.
-func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	parentPath := filepath.Dir(path)
-	if err := createDirectory(parentPath); err != nil {
-		return err
-	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
-		return err
-	}
-	parent, err := os.Open(parentPath)
-	if err != nil {
-		return err
-	}
-	defer parent.Close()
-	return parent.Sync()
 }
 
 // Close releases the lock. All work that uses the directory must have finished.
@@ -146,7 +135,12 @@ func (d *Directory) SyncDirectory() error { return d.handle.Sync() }
 func (d *Directory) MeasureSpace() (sizeBytes, availableBytes uint64, err error) {
 	var info syscall.Statfs_t
 	err = os.NewSyscallError("statfs", syscall.Statfs(d.path, &info))
-	return info.Blocks * uint64(info.Bsize), info.Bavail * uint64(info.Bsize), err
+	sizeBytes, availableBytes = convertSpaceToBytes(&info)
+	return sizeBytes, availableBytes, err
+}
+
+func convertSpaceToBytes(info *syscall.Statfs_t) (sizeBytes, availableBytes uint64) {
+	return info.Blocks * getCountUnit(info), info.Bavail * getCountUnit(info)
 }
 
 type osFile struct {

@@ -11,6 +11,8 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/escrowd/escrowd/client"
+
+	"github.com/escrowd/escrowd/internal/base/durable"
 )
 
 // bootstrapMarkerName is a file that exists from the creation of the layout until that of the shards. A start that
@@ -25,7 +27,7 @@ func (cluster *Cluster) bootstrapIfNew(ctx context.Context) error {
 	if err := cluster.waitForNodes(ctx, cluster.nodes[:1], (*node).requestBootstrap); err != nil {
 		return err
 	}
-	return os.Remove(markerPath)
+	return durable.RemoveFile(markerPath)
 }
 
 func (node *node) requestBootstrap(ctx context.Context, httpClient *http.Client) (isComplete bool) {

@@ -88,7 +88,7 @@ func prepareDirectory(options Options) (*config.File, *emulation.Table, error) {
 		return nil, nil, err
 	}
 	if isNew {
-		if err := os.WriteFile(filepath.Join(options.Directory, bootstrapMarkerName), nil, 0o644); err != nil {
+		if err := config.ReplaceFile(filepath.Join(options.Directory, bootstrapMarkerName), nil, 0o644); err != nil {
 			return nil, nil, err
 		}
 	}
