@@ -164,3 +164,19 @@ func TestPoolAtItsCallLimitReopens(t *testing.T) {
 		shard.expectCode(protocol.CodeOK, makeCart(id, 0, testPool))
 	}
 }
+
+// The exchange leaves the total of the deleted parent unchanged, so it needs none of its free units.
+func TestAmendmentAddsNoUnitsOfADeletedPool(t *testing.T) {
+	shard, lineage := newSingleShard(t), []string{"stalls", "venue", "tour"}
+	for index, pool := range slices.Backward(lineage) {
+		shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationCreatePool, Pool: pool, Quantity: 9, Query: &protocol.Query{Ancestors: lineage[index+1:]}})
+	}
+	shard.expectCode(protocol.CodeOK, makeCart("order", 0, "stalls"))
+	shard.deletePool("stalls")
+	shard.deletePool("venue")
+	removal := protocol.Item{Pool: "stalls", Quantity: -1}
+	if pool := shard.expectCode(protocol.CodePoolNotFound, makeAmendment("order", "first", removal, protocol.Item{Pool: "venue", Quantity: 1})).Grant.Pool; pool != "venue" {
+		t.Errorf("the refusal names pool=%q, expected venue", pool)
+	}
+	shard.expectCode(protocol.CodeOK, makeAmendment("order", "second", removal, protocol.Item{Pool: "tour", Quantity: 1}))
+}

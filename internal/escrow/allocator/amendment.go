@@ -46,6 +46,13 @@ func (editor *grantEditor) executeAmendment(current *call, record *ledger.Record
 }
 
 func (editor *grantEditor) startAmendment(current *call, record *ledger.Record) {
+	// An exchange from a child into its parent needs no free unit of the parent, so acquireCart would not check it.
+	for _, item := range current.request.Cart.Items {
+		if item.Quantity > 0 && editor.ledger.GetPool(item.Pool).IsDeleted() {
+			editor.calls.failForPool(current, editor.pools.touchPool(item.Pool), protocol.CodePoolNotFound)
+			return
+		}
+	}
 	plan, code := ledger.PlanAmendment(&current.request, record, editor.ledger.GetAncestors)
 	if code != protocol.CodeOK {
 		editor.calls.completeWithCode(current, code)

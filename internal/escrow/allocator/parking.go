@@ -152,6 +152,7 @@ func (calls *callTable) addBlockedCall(owner, current *call) {
 		calls.rejectCall(owner.slotOwner, current)
 		return
 	}
+	current.isRestarted = false // The owner may be a copy of it.
 	index := len(owner.blockedCalls)
 	if index > 0 && owner.blockedCalls[index-1].isInternal {
 		index--
