@@ -13,7 +13,7 @@ import (
 )
 
 //go:generate go tool msgp -file message.go -io=false -tests=false -unexported
-//msgp:vartuple envelope raftMessage nodeHealth latencySummary witnessMessage bootstrapMessage creationState pollRequest chunkRequest chunk
+//msgp:vartuple envelope raftMessage followerHistory nodeHealth latencySummary witnessMessage bootstrapMessage creationState pollRequest chunkRequest chunk
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace group.MemberID with:uint64
 //msgp:replace raftnode.MessageType with:int32
@@ -52,7 +52,7 @@ type envelope struct {
 	RecoveryNumber uint32
 }
 
-// raftMessage is a raftnode.Message with two more fields. Two uses are this package's:
+// raftMessage is a raftnode.Message with more fields. Two uses are this package's:
 //   - Heartbeat: LogTerm is the term of the entry at Commit, or 0 if it has been compacted. Index is the leader's clock.
 //   - HeartbeatResponse: Reject means that the sender declines leadership. Index repeats that of the heartbeat.
 type raftMessage struct {
@@ -64,6 +64,14 @@ type raftMessage struct {
 	Fragment                                 *fragment
 	// Health describes the follower, in a heartbeat and in its response. A leader sets only Latency.
 	Health *nodeHealth
+	// History is set in the responses to appends and heartbeats.
+	History *followerHistory
+}
+
+// followerHistory is a state that a follower has applied: see follower_history.go.
+type followerHistory struct {
+	Position group.Position
+	Records  recovery.RecordPrefix
 }
 
 // nodeHealth is what decides whether a node should lead. See slow_node.go.

@@ -846,6 +846,67 @@ func (z *envelope) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *followerHistory) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	o, err = z.Records.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Records")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *followerHistory) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Position.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Records.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *followerHistory) Msgsize() (s int) {
+	s = 1 + z.Position.Msgsize() + z.Records.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z latencySummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1058,8 +1119,8 @@ func (z *pollRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *raftMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt32(o, int32(z.Type))
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Index)
@@ -1091,6 +1152,22 @@ func (z *raftMessage) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Health.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Health")
+			return
+		}
+	}
+	if z.History == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.History.Position.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "History", "Position")
+			return
+		}
+		o, err = z.History.Records.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "History", "Records")
 			return
 		}
 	}
@@ -1253,6 +1330,51 @@ func (z *raftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.History = nil
+		} else {
+			if z.History == nil {
+				z.History = new(followerHistory)
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "History")
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.History.Position.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "History", "Position")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				bts, err = z.History.Records.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "History", "Records")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1280,6 +1402,11 @@ func (z *raftMessage) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Health.Msgsize()
+	}
+	if z.History == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.History.Position.Msgsize() + z.History.Records.Msgsize()
 	}
 	return
 }

@@ -94,6 +94,7 @@ func (r *replica) admitLeaderMessage(from group.MemberID, message *raftMessage) 
 		return true // The library responds with the newer term.
 	}
 	r.recordLeaderContact(from)
+	r.recordJoinedTerm(message.Term)
 	if message.Type == raftnode.Heartbeat {
 		r.reportedLatency, r.heartbeatIndex = message.getHealth().Latency, message.Index
 		return r.admitHeartbeat(message)

@@ -52,6 +52,7 @@ type replica struct {
 	reportedLatency latencySummary
 	// heartbeatIndex is the Index of that heartbeat, which its response repeats.
 	heartbeatIndex uint64
+	joined         joinedHistory
 
 	election      election
 	returnBackoff returnBackoff
@@ -114,6 +115,9 @@ func (r *replica) sendRaftMessage(to group.MemberID, message *raftMessage) {
 		message.Health = &nodeHealth{Latency: r.supervisor.getFollower(to).writes.getCurrentSummary()}
 	case raftnode.HeartbeatResponse:
 		message.Reject, message.Health, message.Index = r.isDecliningLeadership(), r.describeHealth(), r.heartbeatIndex
+		message.History = r.describeHistory()
+	case raftnode.AppendResponse:
+		message.History = r.describeHistory()
 	}
 	r.sendEnvelope(&envelope{To: to, Raft: message})
 }

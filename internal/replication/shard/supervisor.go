@@ -75,6 +75,8 @@ type follower struct {
 	heartbeatSentAt time.Duration
 	// fasterSince is the value of ReplicaManager.now since which isMuchFaster has held, or 0.
 	fasterSince time.Duration
+	// verifiedHistory is the last one that the leader has found among its own applied states.
+	verifiedHistory followerHistory
 }
 
 func newSupervisor(r *replica) *supervisor {
@@ -132,6 +134,9 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 		return false
 	}
 	sender := s.getFollower(from)
+	if !r.verifyFollowerHistory(sender, message.History) {
+		return false
+	}
 	sender.lastResponse, sender.isProven = r.manager.clock, received.IsProven
 	if sender.match >= s.previous.last {
 		sender.lastProgress = r.manager.clock

@@ -101,6 +101,12 @@ func checkDivergedReplica(t *testing.T, downtime time.Duration) {
 	node := s.nodes[0]
 	node.start()
 	recordLength := node.manager.findReplica(0).state.recordLength
+	returned := node.manager.findReplica(0)
+	for _, other := range s.nodes[1:] { // The leader acts like one of an earlier release, which ignores the follower's history.
+		if supervisor, point := other.manager.findReplica(0).supervisor, returned.getAppliedPoint(); supervisor != nil {
+			supervisor.getFollower(returned.id).verifiedHistory = followerHistory{point.Position, point.Records}
+		}
+	}
 	s.waitUntil(2*time.Second, "node 0 reports the divergence", func() bool { return strings.HasPrefix(node.manager.GetStatus()[0].Problem, "diverged") })
 	s.waitForCommit(time.Second, 0)
 	s.runFor(2 * time.Second) // Node 1 recovers the other shards.
