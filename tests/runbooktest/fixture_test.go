@@ -79,6 +79,8 @@ func startFixture(t *testing.T) *fixture {
 	f.prepareHosts(initialHosts...)
 	f.runBlock("With systemd 2")
 	f.runBlock("First start", `"granted"`)
+	f.runBlock("First start 2")
+	f.requireResult(f.runAsOperator("run_on_host fra-0 test -s /etc/escrowd/bootstrapped"), 0)
 	f.waitUntilHealthy()
 	f.startLoad()
 	return f
