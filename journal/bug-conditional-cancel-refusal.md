@@ -11,3 +11,5 @@
 **Cost.** Two short records for each such refusal, which a deletion does not free.
 
 **Test.** `TestNoCopyOfACallContradictsItsFinalResponse` failed before.
+
+**Checkers.** The promise check and the history checker modelled the old behaviour, and would have rejected the replay after a refund. Both now require the replay (`TestRefusedConditionalCancelMustBeReplayed`).

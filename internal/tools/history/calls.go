@@ -149,7 +149,12 @@ func (call *Call) hasSavedResponse() bool {
 	if call.Operation == OperationExtend {
 		return slices.Contains([]Result{ResultOK, ResultExpired, ResultReleased, ResultConfirmed}, call.Result)
 	}
-	return call.Operation == OperationRelease && call.Result == ResultOK
+	return call.Operation == OperationRelease && call.Result == ResultOK || call.isRefusedCancel()
+}
+
+// isRefusedCancel reports whether the call is a conditional cancel that found a confirmed grant.
+func (call *Call) isRefusedCancel() bool {
+	return call.Operation == OperationCancel && call.Result == ResultConfirmed
 }
 
 // findFirstResponse returns the saved response that arrived first, or nil.

@@ -80,7 +80,7 @@ func (state model) apply(limits map[uint32]int64, request Call) (model, Call) {
 		return state, call
 	}
 	call.Result = ResultOK
-	if state, call = state.applyUnrefused(limits, call); call.Operation <= OperationAdjust && call.isRefusal() {
+	if state, call = state.applyUnrefused(limits, call); call.Operation <= OperationAdjust && (call.isRefusal() || call.isRefusedCancel()) {
 		if state.refusals = copyWithEntry(state.refusals, key, call.Result); call.closesID() {
 			state.closedIDs = copyWithEntry(state.closedIDs, call.ID, true)
 		}

@@ -19,7 +19,7 @@ type call struct {
 	exportLines []record.Body
 	// page holds the body of a successful list or feed read.
 	page record.Page
-	// isBeforeUpgrade is set if an earlier release may have responded. Some of those saved no 404 and no 422.
+	// isBeforeUpgrade is set if an earlier release may have responded. Some of those saved no 404, no 422 and no 409 of a cancel.
 	isBeforeUpgrade bool
 }
 
@@ -55,7 +55,7 @@ func (call *call) showsCurrentState() bool { return call.showsRemaining() && !ca
 // isSaved reports whether every repeat of this write must get the same response.
 func (call *call) isSaved() bool {
 	return call.IsSuccess() || call.Status == http.StatusConflict && call.Operation != record.CancelIfHeld ||
-		(!call.isBeforeUpgrade || call.IsReplayed) && (call.Status == http.StatusNotFound || call.Status == http.StatusUnprocessableEntity)
+		(!call.isBeforeUpgrade || call.IsReplayed) && (call.Status == http.StatusConflict || call.Status == http.StatusNotFound || call.Status == http.StatusUnprocessableEntity)
 }
 
 // closesID reports whether the call is a write that found no grant, after which its id is never granted.

@@ -63,7 +63,11 @@ func (checker *checker) checkConditionalCancels(grant *grantHistory) {
 		if cancel.IsSuccess() && !isUnconfirmedHold(grant) && grant.remaining.lower.getValue(cancel.End) > 0 {
 			checker.addViolation(ConditionalCancel, "a confirmed grant was cancelled: %v", cancel)
 		}
-		if cancel.body.Code == "confirmed" && !grant.canHaveState("confirmed", cancel) {
+		original := *cancel
+		if cancel.IsReplayed { // Any earlier attempt can have saved the refusal.
+			original.Start = grant.calls.getFirstStart(record.CancelIfHeld)
+		}
+		if cancel.body.Code == "confirmed" && !grant.canHaveState("confirmed", &original) {
 			checker.addViolation(ConditionalCancel, "refused although the grant was not confirmed: %v", cancel)
 		}
 	}
