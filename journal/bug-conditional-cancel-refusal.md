@@ -8,6 +8,8 @@
 
 **Fix.** It is saved like any other refusal of a write. An older leader replays that record too, so it needs no gate.
 
+**Failed attempt.** The first fix also replayed it after the pool's deletion, where the promise check rightly rejected a response that describes the grant (`TestRefusedConditionalCancelEndsWithItsPool`).
+
 **Cost.** Two short records for each such refusal, which a deletion does not free.
 
 **Test.** `TestNoCopyOfACallContradictsItsFinalResponse` failed before.

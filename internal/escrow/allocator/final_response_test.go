@@ -220,3 +220,13 @@ func TestVersion8GetsNoStaleCallCode(t *testing.T) {
 		t.Errorf("code=%v for an overtaken call, expected CodeOK", code)
 	}
 }
+
+func TestRefusedConditionalCancelEndsWithItsPool(t *testing.T) {
+	shard, cancel := newSingleShard(t), protocol.Request{Operation: protocol.OperationCancel, ID: "order", IfHeld: true}
+	shard.createPools(10, "old", "new")
+	shard.expectCode(protocol.CodeOK, makeCart("order", 0, "old"))
+	shard.expectCode(protocol.CodeConfirmed, cancel)
+	shard.deletePool("old")
+	shard.expectCode(protocol.CodeCancelled, makeCart("order", hourMillis, "new"))
+	shard.expectCode(protocol.CodeOK, cancel)
+}

@@ -28,6 +28,15 @@ func (calls *callTable) replayRefusal(current *call) bool {
 	if calls.recordError(err) {
 		return true
 	}
+	if saved.Code == protocol.CodeConfirmed { // It describes the grant, so it ends with the deletion of the grant's pools.
+		record, _, err := calls.ledger.GetRecord(current.request.ID)
+		if calls.recordError(err) {
+			return true
+		}
+		if record.Outcome != protocol.OutcomeGranted {
+			saved = ledger.Result{}
+		}
+	}
 	if current.isIDClosed = isIDClosed; saved.Code != 0 {
 		failpoint.Count("late_duplicate_of_rejected_call")
 		calls.completeCall(current, &protocol.Response{Code: saved.Code, Replayed: true, Grant: protocol.Grant{Pool: saved.Pool}})
