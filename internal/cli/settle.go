@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/escrowd/escrowd/internal/cluster/config"
-	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
@@ -29,14 +31,14 @@ without the recovery. It is safe to interrupt, and to repeat with the same file.
 	var callsPath string
 	var options disaster.SettleOptions
 	command.Flags().StringVar(&callsPath, "calls", "", "JSON Lines `file` with the shop's writes")
-	command.Flags().BoolVar(&options.AssumesSold, "assume-sold", false, "confirm the inherited holds, and keep every uncertain unit off sale")
+	command.Flags().BoolVar(&options.AssumesSold, "assume-sold", false, "confirm the unexpired holds, and keep every uncertain unit off sale")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "print the result, and change nothing")
 	group.AddCommand(bindConfigAction(command, func(command *cobra.Command, file *config.File, _ []string) error {
 		coordinator, err := flags.newCoordinator(command.Context(), file)
 		switch {
 		case err != nil:
 		case command.Flags().Changed("calls"):
-			options.Calls, err = readRecordedCalls(callsPath, file.Cluster)
+			options.Calls, err = readRecordedCalls(callsPath, file)
 		case !options.AssumesSold && !options.IsDryRun:
 			err = errors.New("pass --calls or --assume-sold")
 		}
@@ -51,7 +53,7 @@ without the recovery. It is safe to interrupt, and to repeat with the same file.
 	}))
 }
 
-func readRecordedCalls(path string, cluster *topology.Cluster) (calls []disaster.RecordedCall, err error) {
+func readRecordedCalls(path string, file *config.File) (calls []disaster.RecordedCall, err error) {
 	content, err := config.ReadText(path)
 	if err != nil {
 		return nil, fmt.Errorf("--calls: %w", err)
@@ -59,18 +61,36 @@ func readRecordedCalls(path string, cluster *topology.Cluster) (calls []disaster
 	if len(bytes.TrimSpace(content)) == 0 {
 		return nil, fmt.Errorf("--calls=%q is empty, as after a failed export; if the shop has sent no write in that time, list any earlier one", path)
 	}
+	tokens := &credentials.TokenList{}
+	if file.Security != nil {
+		if tokens, err = credentials.LoadTokens(file.ResolvePath(file.Security.TokensFile)); err != nil {
+			return nil, fmt.Errorf("the channels of the tokens are needed: %w", err)
+		}
+	}
 	for index, line := range bytes.Split(content, []byte("\n")) {
 		if len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
-		switch call, hasEffect, err := httpapi.ParseRecordedCall(line, cluster); {
+		switch call, err := httpapi.ParseRecordedCall(line, file.Cluster); {
 		case err != nil:
 			return nil, fmt.Errorf("%s:%d: %w", path, index+1, err)
-		case hasEffect:
-			calls = append(calls, disaster.RecordedCall{ImportedCall: call, LineNumber: index + 1})
+		case call.HasEffect:
+			calls = append(calls, disaster.RecordedCall{ImportedCall: call.ImportedCall, LineNumber: index + 1, PossibleChannels: listPossibleChannels(tokens, &call)})
 		}
 	}
 	return calls, nil
+}
+
+// listPossibleChannels returns those of the tokens that may have sent the line's grant.
+func listPossibleChannels(tokens *credentials.TokenList, line *httpapi.RecordedLine) (channels []string) {
+	for _, token := range tokens.Tokens {
+		scope := token.Scope
+		if line.OmitsChannel && token.Role >= credentials.RoleSell && scope.Channel != "" && scope.HasID(line.Request.ID) && !slices.Contains(channels, scope.Channel) &&
+			!slices.ContainsFunc(line.Request.ListItems(), func(item protocol.Item) bool { return !scope.HasPool(item.Pool) }) {
+			channels = append(channels, scope.Channel)
+		}
+	}
+	return channels
 }
 
 func printSettlement(remote *remote, result *disaster.SettleResult, isUnchanged bool) error {

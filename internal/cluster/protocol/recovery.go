@@ -4,6 +4,7 @@ import "github.com/escrowd/escrowd/internal/cluster/topology"
 
 //go:generate go tool msgp -file recovery.go -io=false -tests=false
 //msgp:vartuple RecoveryRequest RecoveryReport StoredLog RecoveryPool Settlement Import ImportedCall ImportResult Retirement
+//msgp:vartuple ImportProbe
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace SiteSet with:uint64
@@ -63,22 +64,26 @@ type RecoveryStep uint8
 
 // The steps of OperationRecoverNode, and from RecoveryStepDescribe on those of OperationRecoverShard. The comment lists the fields that each reads.
 const (
-	RecoveryStepListLogs     RecoveryStep = 1
-	RecoveryStepReadLog      RecoveryStep = 2 // Log, whose Length and Checksum are those of the prefix to continue
-	RecoveryStepCreateShards RecoveryStep = 3
-	RecoveryStepCompareLog   RecoveryStep = 4 // Log, as for RecoveryStepReadLog
-	RecoveryStepDescribe     RecoveryStep = 10
-	RecoveryStepAppendLog    RecoveryStep = 11 // Chunk
-	RecoveryStepFinishLog    RecoveryStep = 12 // Log
-	RecoveryStepReadPools    RecoveryStep = 13 // Cursor
-	RecoveryStepListHolds    RecoveryStep = 14 // Cursor
-	RecoveryStepImport       RecoveryStep = 15 // Imports, IsDryRun
-	RecoveryStepSeal         RecoveryStep = 16
-	RecoveryStepSettle       RecoveryStep = 17 // Settlements
-	RecoveryStepActivate     RecoveryStep = 18
-	RecoveryStepListRaises   RecoveryStep = 19 // Cursor
-	RecoveryStepReadUpdate   RecoveryStep = 30 // Log, CompactedGeneration; executed by the shard's node, for a backup
+	RecoveryStepListLogs       RecoveryStep = 1
+	RecoveryStepReadLog        RecoveryStep = 2 // Log, whose Length and Checksum are those of the prefix to continue
+	RecoveryStepCreateShards   RecoveryStep = 3
+	RecoveryStepCompareLog     RecoveryStep = 4 // Log, as for RecoveryStepReadLog
+	RecoveryStepDescribe       RecoveryStep = 10
+	RecoveryStepAppendLog      RecoveryStep = 11 // Chunk
+	RecoveryStepFinishLog      RecoveryStep = 12 // Log
+	RecoveryStepReadPools      RecoveryStep = 13 // Cursor
+	RecoveryStepListHolds      RecoveryStep = 14 // Cursor
+	RecoveryStepImport         RecoveryStep = 15 // Imports, IsDryRun
+	RecoveryStepSeal           RecoveryStep = 16
+	RecoveryStepSettle         RecoveryStep = 17 // Settlements
+	RecoveryStepActivate       RecoveryStep = 18
+	RecoveryStepListRaises     RecoveryStep = 19 // Cursor
+	RecoveryStepVerifiedImport RecoveryStep = 20 // Imports, IsDryRun, ImportVersion. A leader without ImportVersion refuses it.
+	RecoveryStepReadUpdate     RecoveryStep = 30 // Log, CompactedGeneration; executed by the shard's node, for a backup
 )
+
+// ImportVersion numbers the fields of an Import that a build knows. An older node would drop the others when it forwards a step.
+const ImportVersion = 1
 
 // RecoveryRequest is one step of `escrowd cluster recover` or `escrowd cluster settle`.
 type RecoveryRequest struct {
@@ -93,6 +98,7 @@ type RecoveryRequest struct {
 	Settlements    []Settlement
 	// CompactedGeneration is that of the backup.
 	CompactedGeneration uint64
+	ImportVersion       uint32
 }
 
 // RecoveryReport is the response to a RecoveryRequest.
@@ -122,6 +128,8 @@ type RecoveryReport struct {
 	Update        *LogUpdate
 	// Raises were minted at this shard for the ids of recovered homes. Each has its Query.Claim.
 	Raises []ImportedCall
+	// ImportVersion accompanies Logs and Results.
+	ImportVersion uint32
 }
 
 // StoredLog describes the committed record log of one incarnation, up to the end of a batch.
@@ -148,6 +156,8 @@ type RecoveryPool struct {
 	LimitVersion               uint64
 	OverdraftSites             SiteSet
 	Sale                       *Sale
+	// MayBeCompacted is set at a frozen shard if the event retention of the deleted pool has ended, so its records may be gone.
+	MayBeCompacted bool
 }
 
 // Settlement is what a shard must know of a pool before it, or any other, is activated.
@@ -182,6 +192,34 @@ type Import struct {
 	Lineages [][]string
 	// OmitsParents is set for the grant of a surplus, since each ancestor has its own.
 	OmitsParents bool
+
+	// The others need ImportVersion 1.
+
+	// IsProbe requests only ImportResult.Probe.
+	IsProbe bool
+	// DeletedPools get their tombstones first, which erases an earlier use of ID.
+	DeletedPools []string
+	// ContinuesRecord applies Calls to a record whose pools are all deleted, because an amendment may have added another.
+	ContinuesRecord bool
+	// MayBeCompacted is set if any RecoveryPool of the shard has it.
+	MayBeCompacted bool
+	// PossibleChannels are those that a token may have added to a grant request without one.
+	PossibleChannels []string
+	// CallsHash, unless it is 0, identifies a list of calls that spans several requests. Calls then starts at FirstCallIndex of that list.
+	CallsHash      uint64
+	FirstCallIndex int
+	HasMoreCalls   bool
+}
+
+// ImportProbe is what a shard knows about the uses of an id. A use ends with the deletion of all its pools.
+type ImportProbe struct {
+	// Pools are those of the id's last record, also if they are all deleted. A permanent record outlives them.
+	Pools       []string
+	IsPermanent bool
+	// EarlierPools belonged to a use before that record's.
+	EarlierPools []string
+	// IsSaved says for each call whether that record reflects it.
+	IsSaved []bool
 }
 
 // ImportedCall is a write, and what its response says about its effect.
@@ -189,6 +227,8 @@ type ImportedCall struct {
 	Request Request
 	// Response is nil if only its success is known. A retryable code stands for a write without a response.
 	Response *Response
+	// LineNumber is 0 for a call that no line asks for. It needs ImportVersion 1.
+	LineNumber int
 }
 
 // IsUncertain reports whether the write may or may not have taken effect.
@@ -199,6 +239,26 @@ func (call *ImportedCall) IsUncertain() bool {
 // IsSuccess reports whether the write is known to have taken effect.
 func (call *ImportedCall) IsSuccess() bool {
 	return call.Response == nil || call.Response.Code == CodeOK
+}
+
+// IsDecision reports whether the write gives its id an outcome.
+func (call *ImportedCall) IsDecision() bool {
+	return call.Request.Operation == OperationGrant || call.Request.Operation == OperationAdjust
+}
+
+// ListReportedItems returns the units that the response to a success shows for a granted id.
+func (call *ImportedCall) ListReportedItems() []Item {
+	if call.Response == nil || !call.IsSuccess() {
+		return nil
+	}
+	switch grant := &call.Response.Grant; {
+	case grant.Cart != nil:
+		return grant.Cart.Items
+	case grant.Pool != "" && call.Request.Operation != OperationAdjust:
+		return []Item{{Pool: grant.Pool, Quantity: grant.Quantity, Remaining: grant.Remaining}}
+	default:
+		return nil
+	}
 }
 
 // IsSoldOut reports whether a grant or a decrease was refused.
@@ -236,4 +296,9 @@ type ImportResult struct {
 	IsOverdue bool
 	// ReturnedItems is parallel to Items. Quantity sums the increases of RetiredUnits, and Remaining is what the calls have left of a hold.
 	ReturnedItems []Item
+	// HasUnknownExpiry says that HeldUntilMillis counts a TTL from the import, because a call lacks its response.
+	HasUnknownExpiry bool
+	Probe            *ImportProbe
+	// LacksEarlierCalls says that the leader has not received the calls before Import.FirstCallIndex.
+	LacksEarlierCalls bool
 }

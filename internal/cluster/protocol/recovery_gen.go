@@ -43,26 +43,15 @@ func (z HoldAction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
 	for za0001 := range z.Calls {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Calls[za0001].Request.MarshalMsg(o)
+		o, err = z.Calls[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Calls", za0001, "Request")
+			err = msgp.WrapError(err, "Calls", za0001)
 			return
-		}
-		if z.Calls[za0001].Response == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Calls[za0001].Response.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Calls", za0001, "Response")
-				return
-			}
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.HoldAction))
@@ -74,6 +63,20 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.OmitsParents)
+	o = msgp.AppendBool(o, z.IsProbe)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedPools)))
+	for za0004 := range z.DeletedPools {
+		o = msgp.AppendString(o, z.DeletedPools[za0004])
+	}
+	o = msgp.AppendBool(o, z.ContinuesRecord)
+	o = msgp.AppendBool(o, z.MayBeCompacted)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PossibleChannels)))
+	for za0005 := range z.PossibleChannels {
+		o = msgp.AppendString(o, z.PossibleChannels[za0005])
+	}
+	o = msgp.AppendUint64(o, z.CallsHash)
+	o = msgp.AppendInt(o, z.FirstCallIndex)
+	o = msgp.AppendBool(o, z.HasMoreCalls)
 	return
 }
 
@@ -110,94 +113,57 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Calls = make([]ImportedCall, zb0002)
 		}
 		for za0001 := range z.Calls {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Calls[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Calls", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Calls[za0001].Request.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Calls", za0001, "Request")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				if msgp.IsNil(bts) {
-					bts, err = msgp.ReadNilBytes(bts)
-					if err != nil {
-						return
-					}
-					z.Calls[za0001].Response = nil
-				} else {
-					if z.Calls[za0001].Response == nil {
-						z.Calls[za0001].Response = new(Response)
-					}
-					bts, err = z.Calls[za0001].Response.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Calls", za0001, "Response")
-						return
-					}
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0004 uint8
-			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "HoldAction")
 				return
 			}
-			z.HoldAction = HoldAction(zb0004)
+			z.HoldAction = HoldAction(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lineages")
 			return
 		}
-		if zb0005 > z5bbecee9limitArrays {
+		if zb0004 > z5bbecee9limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Lineages) >= int(zb0005) {
-			z.Lineages = (z.Lineages)[:zb0005]
+		if cap(z.Lineages) >= int(zb0004) {
+			z.Lineages = (z.Lineages)[:zb0004]
 		} else {
-			z.Lineages = make([][]string, zb0005)
+			z.Lineages = make([][]string, zb0004)
 		}
 		for za0002 := range z.Lineages {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lineages", za0002)
 				return
 			}
-			if zb0006 > z5bbecee9limitArrays {
+			if zb0005 > z5bbecee9limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Lineages[za0002]) >= int(zb0006) {
-				z.Lineages[za0002] = (z.Lineages[za0002])[:zb0006]
+			if cap(z.Lineages[za0002]) >= int(zb0005) {
+				z.Lineages[za0002] = (z.Lineages[za0002])[:zb0005]
 			} else {
-				z.Lineages[za0002] = make([]string, zb0006)
+				z.Lineages[za0002] = make([]string, zb0005)
 			}
 			for za0003 := range z.Lineages[za0002] {
 				z.Lineages[za0002][za0003], bts, err = msgp.ReadStringBytes(bts)
@@ -213,6 +179,104 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.OmitsParents, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "OmitsParents")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsProbe, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsProbe")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedPools")
+			return
+		}
+		if zb0006 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.DeletedPools) >= int(zb0006) {
+			z.DeletedPools = (z.DeletedPools)[:zb0006]
+		} else {
+			z.DeletedPools = make([]string, zb0006)
+		}
+		for za0004 := range z.DeletedPools {
+			z.DeletedPools[za0004], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletedPools", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ContinuesRecord, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ContinuesRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MayBeCompacted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayBeCompacted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PossibleChannels")
+			return
+		}
+		if zb0007 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.PossibleChannels) >= int(zb0007) {
+			z.PossibleChannels = (z.PossibleChannels)[:zb0007]
+		} else {
+			z.PossibleChannels = make([]string, zb0007)
+		}
+		for za0005 := range z.PossibleChannels {
+			z.PossibleChannels[za0005], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PossibleChannels", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CallsHash, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CallsHash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstCallIndex, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstCallIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasMoreCalls, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasMoreCalls")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -234,12 +298,7 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Import) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.ArrayHeaderSize
 	for za0001 := range z.Calls {
-		s += 1 + z.Calls[za0001].Request.Msgsize()
-		if z.Calls[za0001].Response == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Calls[za0001].Response.Msgsize()
-		}
+		s += z.Calls[za0001].Msgsize()
 	}
 	s += msgp.Uint8Size + msgp.ArrayHeaderSize
 	for za0002 := range z.Lineages {
@@ -248,15 +307,162 @@ func (z *Import) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(z.Lineages[za0002][za0003])
 		}
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0004 := range z.DeletedPools {
+		s += msgp.StringPrefixSize + len(z.DeletedPools[za0004])
+	}
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0005 := range z.PossibleChannels {
+		s += msgp.StringPrefixSize + len(z.PossibleChannels[za0005])
+	}
+	s += msgp.Uint64Size + msgp.IntSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportProbe) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
+	for za0001 := range z.Pools {
+		o = msgp.AppendString(o, z.Pools[za0001])
+	}
+	o = msgp.AppendBool(o, z.IsPermanent)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierPools)))
+	for za0002 := range z.EarlierPools {
+		o = msgp.AppendString(o, z.EarlierPools[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IsSaved)))
+	for za0003 := range z.IsSaved {
+		o = msgp.AppendBool(o, z.IsSaved[za0003])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportProbe) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pools")
+			return
+		}
+		if zb0002 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Pools) >= int(zb0002) {
+			z.Pools = (z.Pools)[:zb0002]
+		} else {
+			z.Pools = make([]string, zb0002)
+		}
+		for za0001 := range z.Pools {
+			z.Pools[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pools", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsPermanent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPermanent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierPools")
+			return
+		}
+		if zb0003 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.EarlierPools) >= int(zb0003) {
+			z.EarlierPools = (z.EarlierPools)[:zb0003]
+		} else {
+			z.EarlierPools = make([]string, zb0003)
+		}
+		for za0002 := range z.EarlierPools {
+			z.EarlierPools[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierPools", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSaved")
+			return
+		}
+		if zb0004 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.IsSaved) >= int(zb0004) {
+			z.IsSaved = (z.IsSaved)[:zb0004]
+		} else {
+			z.IsSaved = make([]bool, zb0004)
+		}
+		for za0003 := range z.IsSaved {
+			z.IsSaved[za0003], bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsSaved", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportProbe) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Pools {
+		s += msgp.StringPrefixSize + len(z.Pools[za0001])
+	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.EarlierPools {
+		s += msgp.StringPrefixSize + len(z.EarlierPools[za0002])
+	}
+	s += msgp.ArrayHeaderSize + (len(z.IsSaved) * (msgp.BoolSize))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Conflict)
 	o = msgp.AppendInt(o, z.CallIndex)
 	o = msgp.AppendInt(o, z.AddedCount)
@@ -279,6 +485,17 @@ func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.HasUnknownExpiry)
+	if z.Probe == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Probe.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Probe")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.LacksEarlierCalls)
 	return
 }
 
@@ -389,6 +606,41 @@ func (z *ImportResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasUnknownExpiry, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUnknownExpiry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Probe = nil
+		} else {
+			if z.Probe == nil {
+				z.Probe = new(ImportProbe)
+			}
+			bts, err = z.Probe.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Probe")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LacksEarlierCalls, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksEarlierCalls")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -411,14 +663,21 @@ func (z *ImportResult) Msgsize() (s int) {
 	for za0002 := range z.ReturnedItems {
 		s += z.ReturnedItems[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
+	if z.Probe == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Probe.Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportedCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -433,6 +692,7 @@ func (z *ImportedCall) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt(o, z.LineNumber)
 	return
 }
 
@@ -472,6 +732,14 @@ func (z *ImportedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LineNumber, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LineNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -492,6 +760,7 @@ func (z *ImportedCall) Msgsize() (s int) {
 	} else {
 		s += z.Response.Msgsize()
 	}
+	s += msgp.IntSize
 	return
 }
 
@@ -526,8 +795,8 @@ func (z RecoveryPhase) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryPool) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendBool(o, z.IsDeleted)
@@ -546,6 +815,7 @@ func (z *RecoveryPool) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.MayBeCompacted)
 	return
 }
 
@@ -653,6 +923,14 @@ func (z *RecoveryPool) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayBeCompacted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayBeCompacted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -673,14 +951,15 @@ func (z *RecoveryPool) Msgsize() (s int) {
 	} else {
 		s += z.Sale.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendString(o, z.Problem)
 	o = msgp.AppendBool(o, z.IsFinal)
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
@@ -745,23 +1024,13 @@ func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Raises)))
 	for za0007 := range z.Raises {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Raises[za0007].Request.MarshalMsg(o)
+		o, err = z.Raises[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Raises", za0007, "Request")
+			err = msgp.WrapError(err, "Raises", za0007)
 			return
 		}
-		if z.Raises[za0007].Response == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Raises[za0007].Response.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Raises", za0007, "Response")
-				return
-			}
-		}
 	}
+	o = msgp.AppendUint32(o, z.ImportVersion)
 	return
 }
 
@@ -1055,48 +1324,19 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Raises = make([]ImportedCall, zb0011)
 		}
 		for za0007 := range z.Raises {
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Raises[za0007].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Raises", za0007)
 				return
 			}
-			for zb0012 > 0 {
-				bts, err = z.Raises[za0007].Request.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Raises", za0007, "Request")
-					return
-				}
-				if zb0012--; zb0012 == 0 {
-					break
-				}
-				if msgp.IsNil(bts) {
-					bts, err = msgp.ReadNilBytes(bts)
-					if err != nil {
-						return
-					}
-					z.Raises[za0007].Response = nil
-				} else {
-					if z.Raises[za0007].Response == nil {
-						z.Raises[za0007].Response = new(Response)
-					}
-					bts, err = z.Raises[za0007].Response.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Raises", za0007, "Response")
-						return
-					}
-				}
-				if zb0012--; zb0012 == 0 {
-					break
-				}
-				for ; zb0012 > 0; zb0012-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ImportVersion, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportVersion")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1143,21 +1383,17 @@ func (z *RecoveryReport) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0007 := range z.Raises {
-		s += 1 + z.Raises[za0007].Request.Msgsize()
-		if z.Raises[za0007].Response == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Raises[za0007].Response.Msgsize()
-		}
+		s += z.Raises[za0007].Msgsize()
 	}
+	s += msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
 	o, err = z.Log.MarshalMsg(o)
@@ -1185,6 +1421,7 @@ func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.CompactedGeneration)
+	o = msgp.AppendUint32(o, z.ImportVersion)
 	return
 }
 
@@ -1323,6 +1560,14 @@ func (z *RecoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ImportVersion, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1345,7 +1590,7 @@ func (z *RecoveryRequest) Msgsize() (s int) {
 	for za0002 := range z.Settlements {
 		s += z.Settlements[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

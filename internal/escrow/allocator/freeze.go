@@ -81,7 +81,13 @@ func (leader *leader) needsSettlement(request *protocol.Request) bool {
 		})
 	case operation == protocol.OperationGrant || operation == protocol.OperationConfirm: // No lost commit can change a replay.
 		record, found, err := leader.ledger.GetRecord(request.ID)
-		return leader.recordError(err) || !found || operation == protocol.OperationConfirm && record.ConfirmedUnits == 0
+		if leader.recordError(err) || !found {
+			return true
+		} else if operation == protocol.OperationConfirm {
+			return record.ConfirmedUnits == 0
+		}
+		// A lost deletion may have freed the id for other parameters.
+		return record.Outcome != protocol.OutcomeCancelled && !record.MatchesRequest(request)
 	default:
 		return true
 	}

@@ -8,7 +8,13 @@ func (allocator *Allocator) admitScope(current *call) bool {
 	if allocator.recordError(err) {
 		return false
 	}
-	isAdmitted := current.request.Scope.HasGrant(new(record.Describe(current.request.ID)))
+	request, grant := &current.request, record.Describe(current.request.ID)
+	if mayHaveChannel, err := allocator.ledger.MayHaveChannel(request.ID, &record, request.Scope.Channel); allocator.recordError(err) {
+		return false
+	} else if mayHaveChannel { // A repeat of the grant request then matches the record.
+		grant.Channel, request.Channel = request.Scope.Channel, ""
+	}
+	isAdmitted := request.Scope.HasGrant(&grant)
 	if !isAdmitted {
 		allocator.calls.completeWithCode(current, protocol.CodeOutOfScope)
 	}

@@ -27,6 +27,8 @@ type settler struct {
 	sales    *saleController
 	// leasesEndAt is when every lease from before the last shard's fence has expired, or 0 if that is unknown.
 	leasesEndAt time.Duration
+	// pagedImport has the calls so far of an import that spans several requests.
+	pagedImport protocol.Import
 }
 
 func (settler *settler) executeStep(current *call) {
@@ -61,7 +63,7 @@ func (settler *settler) executeSettlementStep(request *protocol.RecoveryRequest,
 		report.HoldIDs = slices.DeleteFunc(report.HoldIDs, func(id string) bool { return !settler.isIDFrozen(id) })
 	case protocol.RecoveryStepListRaises:
 		settler.listRaises(request.Cursor, report)
-	case protocol.RecoveryStepImport:
+	case protocol.RecoveryStepImport, protocol.RecoveryStepVerifiedImport:
 		settler.recordError(settler.applyImports(request, report))
 	case protocol.RecoveryStepSeal:
 		if settler.ledger.GetPhase() == protocol.PhaseFrozen {
@@ -109,35 +111,12 @@ func (settler *settler) readPools(cursor string, report *protocol.RecoveryReport
 			hasCreation, err := settler.ledger.HasCreation(account.Name)
 			part.LacksCreation = !hasCreation && !settler.recordError(err)
 		}
+		if settler.ledger.IsFrozen() && row.IsDeleted {
+			isExpired, err := settler.ledger.WasPurgedBefore(account.Name, settler.now.WallMillis-settler.Cluster.EventRetention.Milliseconds())
+			part.MayBeCompacted = !settler.recordError(err) && isExpired
+		}
 		report.Pools = append(report.Pools, part)
 	}
-}
-
-// applyImports also serves a dry run at an active shard, which shows whether it has the calls.
-func (settler *settler) applyImports(request *protocol.RecoveryRequest, report *protocol.RecoveryReport) error {
-	scratch, err := settler.ledger.NewScratch()
-	if err != nil {
-		return err
-	}
-	for index := range request.Imports {
-		result, err := scratch.ApplyImport(settler.getPlacement(), &request.Imports[index])
-		if settler.ledger.GetPhase() == protocol.PhaseSealed && slices.ContainsFunc(result.Items, func(item protocol.Item) bool { return item.Quantity < 0 }) {
-			result.Conflict = "an earlier settlement without this call has begun to free the surplus; complete that one, and repeat the call"
-		}
-		if err == nil && result.Conflict == "" && !request.IsDryRun && settler.isIDFrozen(request.Imports[index].ID) {
-			result, err = settler.ledger.ApplyImport(settler.getPlacement(), &request.Imports[index])
-			for _, item := range result.Items {
-				if settler.pools.announcePool(item.Pool); settler.ledger.GetPool(item.Pool).HasParent() {
-					settler.calls.restartSales(settler.pools.getPool(item.Pool))
-				}
-			}
-		}
-		if err != nil {
-			return err
-		}
-		report.Results = append(report.Results, result)
-	}
-	return nil
 }
 
 func (settler *settler) settlePools(settlements []protocol.Settlement, report *protocol.RecoveryReport) {
@@ -200,5 +179,5 @@ func (settler *settler) activateShard() {
 	for _, id := range settler.frozenExpiries {
 		settler.postponedExpiries.Set(id, settler.now.Monotonic)
 	}
-	settler.frozenExpiries = nil
+	settler.frozenExpiries, settler.pagedImport = nil, protocol.Import{}
 }

@@ -19,7 +19,10 @@ type conflictError string
 
 func (conflict conflictError) Error() string { return string(conflict) }
 
-const errOtherOutcome conflictError = "the id was decided with other parameters or another outcome"
+const (
+	errOtherOutcome conflictError = "the id was decided with other parameters or another outcome"
+	errMissingGrant conflictError = "neither the shard nor the file has the grant; add its line, or remove this one if its pool was deleted"
+)
 
 // scratchStore discards its rows, and keeps its records to itself.
 type scratchStore struct {
@@ -59,42 +62,83 @@ type importer struct {
 	found     bool
 	result    protocol.ImportResult
 	imported  *protocol.Import
-	// pendingRemovals holds, by id, the item units of the amendments whose additions are saved. It is nil until importAdditions.
+	// pendingRemovals holds, by id, the item units of the amendments whose additions are saved.
 	pendingRemovals map[string][]int64
+	// isApplied is parallel to the calls.
+	isApplied []bool
+	// reportedQuantities has the largest quantity that a response shows for each pool.
+	reportedQuantities map[string]int64
+	// earlierPools are those of an erased record that the import replaces.
+	earlierPools []string
+	// lastExchangeLine is that of the last saved addition, if a compaction may have dropped the results of earlier calls.
+	lastExchangeLine int
+	// callIndex is that of the call that an error concerns.
+	callIndex int
 }
 
 // ApplyImport saves the calls that the records lack. It changes neither free units nor counts. After a conflict some
 // calls may be saved, so the caller must first try it on a scratch Ledger.
-func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import) (_ protocol.ImportResult, err error) {
-	current := importer{Ledger: ledger, placement: placement, id: imported.ID, imported: imported}
-	if imported.ID != "" {
-		current.record, current.found, err = ledger.GetRecord(imported.ID)
+func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import) (protocol.ImportResult, error) {
+	current := importer{
+		Ledger: ledger, placement: placement, id: imported.ID, imported: imported,
+		pendingRemovals: map[string][]int64{}, isApplied: make([]bool, len(imported.Calls)), reportedQuantities: findReportedQuantities(imported.Calls),
 	}
-	isApplied := make([]bool, len(imported.Calls))
-	for first := 0; err == nil && first < len(imported.Calls); {
-		if isApplied[first] {
+	steps := []func() error{current.loadRecord, current.applyDecisions, current.applyEdits, current.verifyResponses, current.markReuse}
+	if imported.IsProbe {
+		steps = []func() error{current.probeUses}
+	}
+	for _, runStep := range steps {
+		if err := runStep(); err != nil {
+			return makeConflictResult(err, current.callIndex)
+		}
+	}
+	if !imported.IsProbe && current.record.State == protocol.StateHeld {
+		current.resolveHold(imported.HoldAction)
+	}
+	return current.result, nil
+}
+
+func (current *importer) applyDecisions() (err error) {
+	calls := current.imported.Calls
+	for index := 0; err == nil && index < len(calls) && calls[index].IsDecision(); index++ {
+		err = current.applyCallAt(index, &calls[index])
+	}
+	return err
+}
+
+// applyEdits applies the calls that follow the decision.
+func (current *importer) applyEdits() (err error) {
+	if current.record.Outcome == protocol.OutcomeGranted && !current.record.IsAdjustment {
+		if err = current.applyLostCalls(); err != nil {
+			return err
+		}
+	}
+	calls := current.imported.Calls
+	for first := 0; err == nil && first < len(calls); {
+		if current.isApplied[first] {
 			first++
 			continue
 		}
-		if index, err := current.importAdditions(); err != nil {
-			return makeConflictResult(err, index)
-		}
-		index := current.selectNextCall(imported.Calls, isApplied, first)
-		isApplied[index] = true
-		var isAdded bool
-		if isAdded, err = current.applyCall(&imported.Calls[index]); isAdded {
-			current.result.AddedCount++
-		}
-		if _, isConflict := errors.AsType[conflictError](err); isConflict && isOptionalRelease(&imported.Calls[index]) {
-			err = nil
-		} else if err != nil {
-			return makeConflictResult(err, index)
-		}
+		index := current.selectNextCall(calls, current.isApplied, first)
+		err = current.applyCallAt(index, &calls[index])
 	}
-	if err == nil && current.record.State == protocol.StateHeld {
-		current.resolveHold(imported.HoldAction)
+	if err == nil {
+		current.applyReportedState()
 	}
-	return current.result, err
+	return err
+}
+
+// applyCallAt takes the call at index, or a copy with the response that the other calls prove.
+func (current *importer) applyCallAt(index int, call *protocol.ImportedCall) error {
+	current.isApplied[index], current.callIndex = true, index
+	isAdded, err := current.applyCall(call)
+	if isAdded {
+		current.result.AddedCount++
+	}
+	if _, isConflict := errors.AsType[conflictError](err); isConflict && isOptionalRelease(call) {
+		return nil
+	}
+	return err
 }
 
 func makeConflictResult(err error, callIndex int) (protocol.ImportResult, error) {
@@ -191,9 +235,12 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 		if refusal, _, err := current.GetRefusal(request); err != nil || refusal.Code == protocol.CodeIDConflict {
 			return false, cmp.Or(err, error(errOtherOutcome))
 		}
+		if !current.found && call.Response != nil && call.Response.Grant.Outcome == protocol.OutcomeGranted {
+			return false, errMissingGrant
+		}
 		return current.importCancel(call), nil
 	case !current.found:
-		return false, conflictError("neither the shard nor the file has the grant; add its line, or remove this one if its pool was deleted")
+		return false, errMissingGrant
 	case operation == protocol.OperationConfirm:
 		return current.importConfirm(call)
 	case operation == protocol.OperationExtend:
@@ -265,6 +312,10 @@ func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bo
 	if request.Operation == protocol.OperationAdjust {
 		err = current.importClaimNumber(getImportedClaim(request))
 	}
+	if current.found && request.Channel == "" { // The token has added it.
+		request = new(*request)
+		request.Channel = record.Channel
+	}
 	if current.found && (!record.MatchesRequest(request) || record.Outcome != outcome) {
 		return false, errOtherOutcome
 	} else if current.found || err != nil {
@@ -296,7 +347,7 @@ func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bo
 		}
 		current.changeRecord(func() { current.grantItems(current.id, record) })
 	}
-	return true, nil
+	return true, current.savePossibleChannels()
 }
 
 // makeChoiceRecord takes what was chosen from the response to the grant, or to a confirm or an extension.
@@ -313,7 +364,11 @@ func (current *importer) makeChoiceRecord(request *protocol.Request) (Record, er
 }
 
 func (current *importer) getExpiry(call *protocol.ImportedCall) int64 {
-	return cmp.Or(call.GetExpiryMillis(), current.wallMillis+call.Request.TTLMillis)
+	if call.GetExpiryMillis() != 0 {
+		return call.GetExpiryMillis()
+	}
+	current.result.HasUnknownExpiry = true
+	return current.wallMillis + call.Request.TTLMillis
 }
 
 func (current *importer) importConfirm(call *protocol.ImportedCall) (isAdded bool, err error) {
@@ -368,10 +423,16 @@ func listReportedUnits(call *protocol.ImportedCall, record *Record) (remaining, 
 
 func (current *importer) importExtension(call *protocol.ImportedCall) (isAdded bool, err error) {
 	request, record := &call.Request, &current.record
-	if _, found, err := current.GetExtension(current.id, request.ReleaseID, record); found || err != nil || record.State != protocol.StateHeld {
+	switch saved, found, err := current.GetExtension(current.id, request.ReleaseID, record); {
+	case found && saved.Code == protocol.CodeOK && saved.TTLMillis != request.TTLMillis:
+		return false, conflictError("the extension id was used with other parameters")
+	case found && saved.Code == protocol.CodeOK || err != nil:
 		return false, err
+	case record.TTLMillis == 0 || record.Outcome != protocol.OutcomeGranted:
+		return false, conflictError("the id was refused, or its grant has no ttl_ms")
+	case record.State == protocol.StateHeld:
+		current.Extend(current.id, request.ReleaseID, record, current.getExpiry(call), 0)
 	}
-	current.Extend(current.id, request.ReleaseID, record, current.getExpiry(call), 0)
 	extension := ExtensionRecord{TTLMillis: request.TTLMillis, Code: protocol.CodeOK, ExpiresAtMillis: current.getExpiry(call)}
 	extension.Remaining, extension.AddedUnits = listReportedUnits(call, record)
 	current.PutExtension(current.id, request.ReleaseID, record, extension)
@@ -398,14 +459,15 @@ func (current *importer) importRelease(call *protocol.ImportedCall) (isAdded boo
 	if call.Response != nil && !call.IsUncertain() {
 		release.Released, release.Remaining = call.Response.Released, call.Response.Grant.Remaining
 	}
-	if release.Released == 0 && record.State == protocol.StateHeld && itemPool == "" {
+	isRefilled := itemPool != "" && len(record.getOrder().AddedUnits) > 0 // An amendment may have added the item's units later.
+	if release.Released == 0 && remaining > 0 && record.State == protocol.StateHeld && !isRefilled {
 		current.returnAllUnits(protocol.OperationExpire)
 	}
-	if itemPool != "" && request.Quantity == 0 && len(record.getOrder().AddedUnits) > 0 {
+	if isRefilled && request.Quantity == 0 {
 		if call.Response == nil {
 			return false, conflictError("the release of a whole item of an amended grant needs its response")
 		}
-		request = new(*request) // A later amendment may have added the other units.
+		request = new(*request)
 		request.Quantity = min(release.Released, remaining)
 	}
 	if request == &call.Request || request.Quantity > 0 {

@@ -7,55 +7,47 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-// An import needs no free units, and its calls are in no known order. All additions therefore precede all removals, each of
+// An import needs no free units. If its calls are in no known order, all additions therefore precede all removals, each of
 // which then finds its units.
 
-// importAdditions runs once, as soon as the id has a record. With an error it returns the index of the call.
-func (current *importer) importAdditions() (callIndex int, err error) {
-	if !current.found || current.pendingRemovals != nil {
-		return 0, nil
-	}
-	current.pendingRemovals = map[string][]int64{}
+func (current *importer) importAdditions() error {
 	calls := current.imported.Calls
 	for _, isSelected := range []func(*protocol.ImportedCall) bool{(*protocol.ImportedCall).IsSuccess, current.isProvenAddition} {
 		for index := range calls {
-			if calls[index].Request.Operation != protocol.OperationAmend || !isSelected(&calls[index]) {
+			if current.isApplied[index] || calls[index].Request.Operation != protocol.OperationAmend || !isSelected(&calls[index]) {
 				continue
 			}
+			current.callIndex = index
 			if err := current.importAdditionsOf(&calls[index].Request); err != nil {
-				return index, err
+				return err
 			}
 		}
 	}
-	for index := range calls {
-		if slices.ContainsFunc(listReportedItems(&calls[index]), func(item protocol.Item) bool { return current.getMissingUnits(item.Pool) > 0 }) {
-			return index, conflictError("the response has units that no line adds; add the line of each amendment")
-		}
-	}
-	return 0, nil
+	return current.verifyQuantities()
 }
 
-func listReportedItems(call *protocol.ImportedCall) []protocol.Item {
-	if !call.IsSuccess() || call.Response == nil || call.Response.Grant.Cart == nil {
-		return nil
+func findReportedQuantities(calls []protocol.ImportedCall) map[string]int64 {
+	quantities := map[string]int64{}
+	for index := range calls {
+		for _, item := range calls[index].ListReportedItems() {
+			quantities[item.Pool] = max(quantities[item.Pool], item.Quantity)
+		}
 	}
-	return call.Response.Grant.Cart.Items
+	return quantities
 }
 
 // getMissingUnits returns by how much the largest quantity that a response reports for pool exceeds the record's.
-func (current *importer) getMissingUnits(pool string) (units int64) {
-	for index := range current.imported.Calls {
-		for _, item := range listReportedItems(&current.imported.Calls[index]) {
-			if item.Pool == pool {
-				units = max(units, item.Quantity)
-			}
-		}
+func (current *importer) getMissingUnits(pool string) int64 {
+	return current.reportedQuantities[pool] - current.record.getPoolQuantity(pool)
+}
+
+// getPoolQuantity is getOwnQuantity for any record and pool.
+func (record *Record) getPoolQuantity(pool string) int64 {
+	if index := record.findItemIndex(pool); index >= 0 {
+		return record.getOwnQuantity(index)
 	}
-	if index := current.record.findItemIndex(pool); index >= 0 {
-		return units - current.record.getOwnQuantity(index)
-	}
-	item, _ := current.record.FindItem(pool)
-	return units - item.Quantity
+	item, _ := record.FindItem(pool)
+	return item.Quantity
 }
 
 func hasAddition(request *protocol.Request) bool {
@@ -104,7 +96,7 @@ func (current *importer) importAmendment(call *protocol.ImportedCall) (isAdded b
 	case current.pendingRemovals[request.ReleaseID] != nil:
 	case call.IsUncertain() && (hasAddition(request) || record.FindExcessRemoval(request) != "" || cmp.Or(request.Cart.RequiredState, record.State) != record.State):
 		return false, nil
-	case call.IsUncertain():
+	default:
 		if err := current.importAdditionsOf(request); err != nil {
 			return false, err
 		}

@@ -43,3 +43,6 @@ func (pool *Pool) RebuildOrigin(settlement *protocol.Settlement) {
 
 // ActivateCount adds the inherited grants to the count of a new incarnation that is not the origin.
 func (pool *Pool) ActivateCount() { pool.editRow().RetiredCount = max(pool.row.RetiredCount, 0) }
+
+// HashSaleCallID returns the protocol.SaleCall.IDHash of a call that a settlement restores.
+func HashSaleCallID(id string) [16]byte { return hashSaleCallID(id) }

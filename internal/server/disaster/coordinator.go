@@ -55,6 +55,12 @@ type task struct {
 
 func (current *task) isForNode() bool { return current.request.Step < protocol.RecoveryStepDescribe }
 
+func (current *task) requestNextPage(step protocol.RecoveryStep, report *protocol.RecoveryReport) {
+	if report.NextCursor != "" {
+		current.request = protocol.RecoveryRequest{Step: step, Cursor: report.NextCursor}
+	}
+}
+
 func makeTasks(shards []topology.ShardID, step protocol.RecoveryStep, handleReport func(*task, *protocol.RecoveryReport) error) (tasks []*task) {
 	for _, shard := range shards {
 		tasks = append(tasks, &task{shard: shard, request: protocol.RecoveryRequest{Step: step}, handleReport: handleReport})
@@ -70,8 +76,15 @@ func (c *Coordinator) makeCall(current *task) Call {
 		return Call{current.node, protocol.Request{Operation: protocol.OperationRecoverNode, Query: query}}
 	}
 	nodes := c.listRespondingNodes()
+	if request.Step == protocol.RecoveryStepVerifiedImport {
+		request.ImportVersion, nodes = protocol.ImportVersion, slices.DeleteFunc(nodes, c.hasOtherImportVersion)
+	}
 	firstIndex, _ := slices.BinarySearch(nodes, c.Cluster.GetPreferredLeader(current.shard))
 	return Call{nodes[(firstIndex+current.failureCount)%len(nodes)], protocol.Request{Operation: protocol.OperationRecoverShard, Query: query}}
+}
+
+func (c *Coordinator) hasOtherImportVersion(node topology.NodeID) bool {
+	return c.nodes[node].ImportVersion != protocol.ImportVersion
 }
 
 func (c *Coordinator) listRespondingNodes() []topology.NodeID {

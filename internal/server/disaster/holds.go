@@ -3,7 +3,9 @@ package disaster
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
@@ -23,19 +25,16 @@ func (s *settlement) planHolds(imports []*plannedImport) ([]*plannedImport, erro
 	return imports, err
 }
 
+func isPendingWrite(call RecordedCall) bool {
+	return call.IsUncertain() && (call.Request.Operation == protocol.OperationConfirm || call.Request.Operation == protocol.OperationExtend)
+}
+
 // selectHoldActions gives the shop time to repeat each confirm or extension that the outage has left without a response.
 func (s *settlement) selectHoldActions(imports []*plannedImport) {
-	hasPendingWrite := map[string]bool{}
-	for index := range s.options.Calls {
-		call := &s.options.Calls[index]
-		if operation := call.Request.Operation; call.IsUncertain() && (operation == protocol.OperationConfirm || operation == protocol.OperationExtend) {
-			hasPendingWrite[call.Request.ID] = true
-		}
-	}
 	for _, planned := range imports {
 		if s.options.AssumesSold {
 			planned.HoldAction = protocol.HoldConfirm
-		} else if hasPendingWrite[planned.ID] {
+		} else if s.hasPendingWrite[planned.ID] {
 			planned.HoldAction = protocol.HoldRestartTTL
 		}
 	}
@@ -74,15 +73,93 @@ func selectHolds(imports []*plannedImport, matches func(*plannedImport) bool) []
 	return holds
 }
 
-// expireResoldHolds covers deficits with the holds that may have expired in the lost commits, the earliest first.
+// expireUncertainHolds keeps AssumesSold from confirming a hold that may have expired, and whose units a lost order may have.
+// They become part of the operator's grant.
+func (s *settlement) expireUncertainHolds(imports []*plannedImport) {
+	for _, hold := range imports {
+		if s.options.AssumesSold && (hold.result.IsOverdue || hold.hasGuessedExpiry()) {
+			s.expireHold(hold)
+		}
+	}
+}
+
+func (planned *plannedImport) hasGuessedExpiry() bool {
+	return planned.result.HeldUntilMillis != 0 && planned.result.HasUnknownExpiry
+}
+
+// expireResoldHolds covers deficits with the holds that may have expired in the lost commits.
 func (s *settlement) expireResoldHolds(imports []*plannedImport) {
-	for _, hold := range selectHolds(imports, func(hold *plannedImport) bool {
-		return hold.HoldAction != protocol.HoldExpire && (s.options.AssumesSold || hold.hasUnknownExpiry())
-	}) {
+	s.expireInLineOrder(imports)
+	holds := selectHolds(imports, func(hold *plannedImport) bool {
+		return hold.HoldAction != protocol.HoldExpire && (s.options.AssumesSold || hold.hasUnknownExpiry() && !hold.isExpiredByDefault())
+	})
+	slices.SortStableFunc(holds, func(left, right *plannedImport) int { return cmp.Compare(left.getExpiryRank(), right.getExpiryRank()) })
+	for _, hold := range holds {
 		if slices.ContainsFunc(hold.result.Items, func(item protocol.Item) bool { return item.Remaining > 0 && s.getPool(item.Pool).getSurplus() < 0 }) {
 			s.expireHold(hold)
 		}
 	}
+}
+
+func (planned *plannedImport) isExpiredByDefault() bool {
+	return planned.result.IsOverdue && planned.HoldAction == protocol.HoldExpireIfDue
+}
+
+// expireInLineOrder follows the file. Where a pool with a deficit runs out of units, it expires the holds of earlier lines.
+func (s *settlement) expireInLineOrder(imports []*plannedImport) {
+	imports = slices.DeleteFunc(slices.Clone(imports), func(planned *plannedImport) bool { return planned.getFirstLine() == 0 })
+	slices.SortStableFunc(imports, func(left, right *plannedImport) int { return cmp.Compare(left.getFirstLine(), right.getFirstLine()) })
+	laterUnits, openHolds := map[string]int64{}, map[string]*deadline.Queue[*plannedImport]{}
+	for _, planned := range imports {
+		for _, item := range planned.result.Items {
+			laterUnits[item.Pool], openHolds[item.Pool] = laterUnits[item.Pool]+item.Quantity, &deadline.Queue[*plannedImport]{}
+		}
+	}
+	for _, planned := range imports {
+		for _, item := range planned.result.Items {
+			laterUnits[item.Pool] -= item.Quantity
+			for s.getPool(item.Pool).getSurplus() < min(0, laterUnits[item.Pool]) {
+				hold, found := openHolds[item.Pool].PopDue(deadline.Never - 1)
+				if !found {
+					break
+				} else if hold.HoldAction != protocol.HoldExpire {
+					s.expireHold(hold)
+				}
+			}
+			if planned.hasGuessedExpiry() && item.Remaining > 0 {
+				openHolds[item.Pool].Set(planned, planned.getExpiryRank())
+			}
+		}
+	}
+}
+
+func (planned *plannedImport) getFirstLine() int {
+	if len(planned.lineNumbers) == 0 {
+		return 0
+	}
+	return slices.Min(planned.lineNumbers)
+}
+
+// getExpiryRank orders the holds whose expiries are unknown, by the TTL and then the line of their last grant or extension.
+func (planned *plannedImport) getExpiryRank() (rank time.Duration) {
+	const lineBitCount = 28
+	for index, call := range planned.Calls {
+		if call.Request.TTLMillis > 0 && call.GetExpiryMillis() == 0 {
+			rank = max(rank, time.Duration(call.Request.TTLMillis<<lineBitCount+int64(planned.lineNumbers[index])))
+		}
+	}
+	return rank
+}
+
+// listRestarts returns the imports that start a restarted TTL once more, so that the settlement's own duration is no part of it.
+func listRestarts(imports []*plannedImport) (restarts []*plannedImport) {
+	for _, hold := range imports {
+		isRestarted := hold.HoldAction == protocol.HoldRestartTTL || hold.HoldAction == protocol.HoldExpireIfDue && hold.hasGuessedExpiry()
+		if isRestarted && hold.result.HeldUntilMillis != 0 {
+			restarts = append(restarts, &plannedImport{Import: protocol.Import{ID: hold.ID, HoldAction: protocol.HoldRestartTTL}, shard: hold.shard})
+		}
+	}
+	return restarts
 }
 
 func (s *settlement) expireHold(hold *plannedImport) {

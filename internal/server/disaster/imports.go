@@ -2,29 +2,19 @@ package disaster
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
-
-	"github.com/tinylib/msgp/msgp"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-)
-
-const (
-	// maxRequestBytes is below the limit of an HTTP body, and keeps a shard's event loop responsive.
-	maxRequestBytes = 256 << 10
-	// maxListedErrors keeps an error readable.
-	maxListedErrors = 20
 )
 
 // RecordedCall is a write from the shop's records.
 type RecordedCall struct {
 	protocol.ImportedCall
 	LineNumber int
+	// PossibleChannels is as in protocol.Import.
+	PossibleChannels []string
 }
 
 // plannedImport is a protocol.Import at its shard.
@@ -36,11 +26,14 @@ type plannedImport struct {
 	result      protocol.ImportResult
 	// claim is the home's part of a raise, beside the origin's.
 	claim *plannedImport
+	// isSurplus is set for a grant to the operator.
+	isSurplus bool
 }
 
 func newImport(shard topology.ShardID, calls ...RecordedCall) *plannedImport {
 	planned := &plannedImport{Import: protocol.Import{ID: calls[0].Request.ID}, shard: shard}
 	for _, call := range calls {
+		call.ImportedCall.LineNumber = call.LineNumber
 		planned.Calls, planned.lineNumbers = append(planned.Calls, call.ImportedCall), append(planned.lineNumbers, call.LineNumber)
 	}
 	return planned
@@ -78,67 +71,40 @@ func (planned *plannedImport) isOptional() bool {
 	return len(planned.Calls) > 0 && isUncertainRaise(&planned.Calls[0])
 }
 
+// findProvenOutcome returns the outcome that the acknowledged calls show for their id, or 0.
+func findProvenOutcome(calls []RecordedCall) protocol.Outcome {
+	for _, call := range calls {
+		switch operation := call.Request.Operation; {
+		case call.IsUncertain() || call.IsClosure() || call.IsDecision():
+		case call.Response != nil && call.Response.Grant.Outcome != 0:
+			return call.Response.Grant.Outcome
+		case operation != protocol.OperationCancel && rankCall(call) < 4:
+			return protocol.OutcomeGranted
+		}
+	}
+	return 0
+}
+
 // omitUncertainCalls keeps the writes without a response that may have freed or added units, and a grant that a later write proves.
 func omitUncertainCalls(group []RecordedCall) []RecordedCall {
-	hasOutcome := slices.ContainsFunc(group, func(call RecordedCall) bool { return isDecision(&call.Request) && !call.IsUncertain() })
-	isGranted := slices.ContainsFunc(group, func(call RecordedCall) bool {
-		return !call.IsUncertain() && !call.IsClosure() && !call.IsSoldOut() && call.Request.Operation != protocol.OperationCancel && rankCall(call) < 4
-	})
-	return slices.DeleteFunc(group, func(call RecordedCall) bool {
+	hasOutcome := slices.ContainsFunc(group, func(call RecordedCall) bool { return call.IsDecision() && !call.IsUncertain() })
+	outcome := findProvenOutcome(group)
+	group = slices.DeleteFunc(group, func(call RecordedCall) bool {
 		switch request := &call.Request; {
 		case !call.IsUncertain() || request.Operation == protocol.OperationRelease || request.Operation == protocol.OperationCancel || request.Operation == protocol.OperationAmend:
 			return false
 		case request.Operation == protocol.OperationAdjust:
 			return hasOutcome || request.Quantity < 0
 		default:
-			return hasOutcome || !isGranted || request.Operation != protocol.OperationGrant
+			return hasOutcome || request.Operation != protocol.OperationGrant || outcome != protocol.OutcomeGranted && outcome != protocol.OutcomeSoldOut
 		}
 	})
-}
-
-// groupCalls returns the writes on each id. It omits those that the deletion of their pools has erased, whose ids may have been used again.
-func groupCalls(calls []RecordedCall, isDeleted func(call *RecordedCall, pool string) bool) (groups [][]RecordedCall) {
-	indexes, isErased := map[string]int{}, map[string]bool{}
-	hasLivePool := func(call *RecordedCall) bool {
-		return slices.ContainsFunc(call.Request.ListItems(), func(item protocol.Item) bool { return !isDeleted(call, item.Pool) })
-	}
-	hasLiveAmendment := map[string]bool{}
-	for _, call := range calls {
-		if call.Request.Operation == protocol.OperationAmend && call.IsSuccess() && hasLivePool(&call) {
-			hasLiveAmendment[call.Request.ID] = true
+	for index := range group {
+		if call := &group[index]; outcome == protocol.OutcomeSoldOut && call.IsUncertain() && call.Request.Operation == protocol.OperationGrant {
+			call.Response = &protocol.Response{Code: protocol.CodeSoldOut}
 		}
 	}
-	for _, call := range calls {
-		request := &call.Request
-		if isDecision(request) {
-			isErased[request.ID] = !hasLivePool(&call) && !hasLiveAmendment[request.ID]
-		}
-		index, found := indexes[request.ID]
-		switch {
-		case request.ID == "":
-		case isErased[request.ID] && found:
-			groups[index] = nil
-		case isErased[request.ID]:
-		case found:
-			groups[index] = append(groups[index], call)
-		default:
-			indexes[request.ID], groups = len(groups), append(groups, []RecordedCall{call})
-		}
-	}
-	for index, group := range groups {
-		slices.SortStableFunc(group, func(left, right RecordedCall) int { return cmp.Compare(rankCall(left), rankCall(right)) })
-		groups[index] = omitUncertainCalls(group)
-	}
-	return slices.DeleteFunc(groups, func(group []RecordedCall) bool { return len(group) == 0 })
-}
-
-// isDeletedFor reports whether pool is deleted, and also its ancestors if call may have taken their units.
-func (s *settlement) isDeletedFor(call *RecordedCall, pool string) bool {
-	pools := []string{pool}
-	if call.Request.Operation.IsSale() && !call.IsSoldOut() {
-		pools = s.listLineage(pool)
-	}
-	return !slices.ContainsFunc(pools, func(name string) bool { return !s.getPool(name).IsDeleted })
+	return group
 }
 
 // checkPoolsKnown fails if a write has taken units of a pool that nothing has created.
@@ -174,107 +140,87 @@ func (s *settlement) addLineages(planned *plannedImport) {
 	}
 }
 
-// planCalls returns the imports that the frozen shards need for calls. Every other shard has all that it has acknowledged.
+// groupCalls returns the writes on each id that a frozen shard may have decided.
+func (s *settlement) groupCalls(calls []RecordedCall) (groups []*callGroup, err error) {
+	byID := map[string]*callGroup{}
+	for _, call := range calls {
+		id := call.Request.ID
+		switch _, err := s.Cluster.GetHomeShard(id); {
+		case id == "" || err != nil && call.IsUncertain():
+			continue
+		case err != nil:
+			return nil, fmt.Errorf("line=%d: %w", call.LineNumber, err)
+		}
+		if byID[id] == nil {
+			byID[id] = &callGroup{id: id}
+			groups = append(groups, byID[id])
+		}
+		byID[id].calls = append(byID[id].calls, call)
+	}
+	return slices.DeleteFunc(groups, func(group *callGroup) bool {
+		group.home, group.isFrozen = s.findFrozenHome(group.id)
+		return !group.isFrozen && !slices.ContainsFunc(group.calls, s.needsMint)
+	}), nil
+}
+
+func (s *settlement) needsMint(call RecordedCall) bool {
+	return call.Request.Operation == protocol.OperationAdjust && call.Request.Quantity > 0 && s.isFrozen(s.Cluster.GetOrigin(call.Request.Pool))
+}
+
+// planCalls returns the imports that the frozen shards need for calls.
 func (s *settlement) planCalls(calls []RecordedCall) (imports []*plannedImport, err error) {
-	for _, group := range groupCalls(calls, s.isDeletedFor) {
-		if isUncertainRaise(&group[0].ImportedCall) && (!s.isFrozen(s.Cluster.GetOrigin(group[0].Request.Pool)) || !s.isPoolKnown(group[0].Request.Pool) ||
-			slices.ContainsFunc(group, func(call RecordedCall) bool { return !call.IsUncertain() })) {
-			if group = group[1:]; len(group) == 0 {
-				continue
-			}
-		}
-		first := group[0]
-		home, err := s.Cluster.GetHomeShard(first.Request.ID)
-		if err != nil {
-			return nil, fmt.Errorf("line=%d: %w", first.LineNumber, err)
-		}
-		atHome, origin := newImport(home, group...), s.Cluster.GetOrigin(first.Request.Pool)
-		needsMint := first.Request.Operation == protocol.OperationAdjust && first.Request.Quantity > 0 && s.isFrozen(origin)
-		if !needsMint && (!s.isFrozen(home) || strings.HasPrefix(first.Request.ID, s.Cluster.FormatIDPrefix(home))) {
+	groups, err := s.groupCalls(calls)
+	if err == nil {
+		err = s.selectLastUses(groups)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range groups {
+		s.hasPendingWrite[group.id] = slices.ContainsFunc(group.calls, isPendingWrite)
+		calls := s.orderCalls(group.calls)
+		if len(calls) == 0 || !group.isFrozen && !s.needsMint(calls[0]) {
 			continue
 		}
-		if err := s.checkPoolsKnown(group); err != nil {
+		if err := s.checkPoolsKnown(calls); err != nil {
 			return nil, err
 		}
-		if imports = append(imports, atHome); needsMint {
+		possibleChannels := restoreChannel(calls)
+		atHome, first := newImport(group.home, calls...), calls[0]
+		atHome.DeletedPools, atHome.ContinuesRecord, atHome.PossibleChannels = s.listMissingTombstones(group), group.continuesRecord, possibleChannels
+		if imports = append(imports, atHome); s.needsMint(first) {
 			first.Request.Operation = protocol.OperationIncreaseLimit
-			imports = append(imports, newImport(origin, first))
+			imports = append(imports, newImport(s.Cluster.GetOrigin(first.Request.Pool), first))
 			imports[len(imports)-1].claim = atHome
 		}
 	}
 	return imports, nil
 }
 
-// checkOwnGrants fails if a new incarnation lacks an acknowledged grant whose id names it, which no import can add.
-func (s *settlement) checkOwnGrants() error {
-	var checks []*plannedImport
-	for _, call := range s.options.Calls {
-		request := &call.Request
-		home, err := s.Cluster.GetHomeShard(request.ID)
-		if err == nil && s.isFrozen(home) && request.Operation == protocol.OperationGrant && !call.IsUncertain() &&
-			strings.HasPrefix(request.ID, s.Cluster.FormatIDPrefix(home)) && !s.getPool(request.ListItems()[0].Pool).IsDeleted {
-			checks = append(checks, newImport(home, call))
-		}
+// orderCalls returns the writes that an import needs of one use of an id.
+func (s *settlement) orderCalls(calls []RecordedCall) []RecordedCall {
+	slices.SortStableFunc(calls, func(left, right RecordedCall) int { return cmp.Compare(rankCall(left), rankCall(right)) })
+	calls = omitUncertainCalls(calls)
+	if len(calls) > 0 && isUncertainRaise(&calls[0].ImportedCall) && (!s.needsMint(calls[0]) || !s.isPoolKnown(calls[0].Request.Pool) ||
+		slices.ContainsFunc(calls, func(call RecordedCall) bool { return !call.IsUncertain() })) {
+		return calls[1:]
 	}
-	err := s.sendImports(checks, true)
-	for _, check := range checks {
-		if check.result.AddedCount > 0 {
-			return fmt.Errorf("line=%d: id=%q names the new incarnation, which has not decided it, so the configuration lacked an earlier recovery; run `escrowd cluster recover --site %s --force` first",
-				check.lineNumbers[0], check.ID, s.Cluster.Sites[check.shard.GetSiteIndex()].Name)
-		}
-	}
-	return err
+	return calls
 }
 
-func (current *task) requestNextPage(step protocol.RecoveryStep, report *protocol.RecoveryReport) {
-	if report.NextCursor != "" {
-		current.request = protocol.RecoveryRequest{Step: step, Cursor: report.NextCursor}
-	}
-}
-
-// sendImports sets the results. It fails if any has a conflict.
-func (s *settlement) sendImports(imports []*plannedImport, isDryRun bool) error {
-	byShard := map[topology.ShardID][]*plannedImport{}
-	for _, planned := range imports {
-		s.addLineages(planned)
-		byShard[planned.shard] = append(byShard[planned.shard], planned)
-	}
-	err := sendInPages(s.Coordinator, byShard, func(request *protocol.RecoveryRequest, planned *plannedImport) {
-		request.Step, request.IsDryRun, request.Imports = protocol.RecoveryStepImport, isDryRun, append(request.Imports, planned.Import)
-	}, func(page []*plannedImport, report *protocol.RecoveryReport) {
-		for index, result := range report.Results {
-			page[index].result = result
-		}
+// restoreChannel gives a grant request the channel that its token has added, if a later response shows that. Otherwise it
+// returns the channels that the request may have had.
+func restoreChannel(calls []RecordedCall) (possibleChannels []string) {
+	index := slices.IndexFunc(calls, func(call RecordedCall) bool {
+		return call.ListReportedItems() != nil && call.Response.Grant.State != protocol.StateNone && call.Response.Grant.Outcome != 0
 	})
-	errs := []error{err}
-	for _, planned := range imports {
-		if result := &planned.result; result.Conflict != "" && !planned.isOptional() && len(errs) <= maxListedErrors {
-			errs = append(errs, fmt.Errorf("line=%d id=%q: %s", planned.lineNumbers[result.CallIndex], planned.ID, result.Conflict))
-		}
+	request := &calls[0].Request
+	switch {
+	case request.Operation != protocol.OperationGrant || request.Channel != "":
+	case index >= 0:
+		request.Channel = calls[index].Response.Grant.Channel
+	default:
+		return calls[0].PossibleChannels
 	}
-	return errors.Join(errs...)
-}
-
-// sendInPages sends each shard its items in order, in requests of about maxRequestBytes.
-func sendInPages[Item msgp.Sizer](c *Coordinator, itemsByShard map[topology.ShardID][]Item, addItem func(*protocol.RecoveryRequest, Item),
-	handlePage func([]Item, *protocol.RecoveryReport),
-) error {
-	tasks := makeTasks(slices.Sorted(maps.Keys(itemsByShard)), 0, nil)
-	for _, current := range tasks {
-		items, count := itemsByShard[current.shard], 0
-		fillRequest := func() {
-			items, count = items[count:], 0
-			for size := 0; count < len(items) && size < maxRequestBytes; count++ {
-				addItem(&current.request, items[count])
-				size += items[count].Msgsize()
-			}
-		}
-		current.handleReport = func(_ *task, report *protocol.RecoveryReport) error {
-			handlePage(items[:count], report)
-			fillRequest()
-			return nil
-		}
-		fillRequest()
-	}
-	return c.runTasks(tasks)
+	return nil
 }

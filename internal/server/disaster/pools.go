@@ -19,6 +19,10 @@ type poolSum struct {
 	allocated, quarantined int64
 	// importedUnits is the planned change of quarantined.
 	importedUnits int64
+	// deletionLine is that of the file's first acknowledged deletion, or 0.
+	deletionLine int
+	// hasLostSaleCall says that only the file has a call in Sales.
+	hasLostSaleCall bool
 	// frozenShards have a part of the pool, and tombstoneShards its tombstone.
 	frozenShards, tombstoneShards []topology.ShardID
 }
@@ -52,7 +56,7 @@ func (s *settlement) listPools() (pools []*poolSum) {
 
 // pollShards replaces the sums. No consistent cut is needed, because only a fence, an import and a settlement change a retired counter.
 func (s *settlement) pollShards() error {
-	s.pools = map[string]*poolSum{}
+	s.pools, s.mayBeCompacted, s.hasTombstone = map[string]*poolSum{}, map[topology.ShardID]bool{}, map[topology.ShardID]bool{}
 	err := s.runTasks(makeTasks(s.Cluster.ListShards(), protocol.RecoveryStepReadPools, func(current *task, report *protocol.RecoveryReport) error {
 		for index := range report.Pools {
 			s.addPart(current.shard, report.Phase, &report.Pools[index])
@@ -60,7 +64,10 @@ func (s *settlement) pollShards() error {
 		current.requestNextPage(protocol.RecoveryStepReadPools, report)
 		return nil
 	}))
-	return cmp.Or(err, s.addRecordedPools())
+	if err = cmp.Or(err, s.addRecordedPools()); err == nil {
+		s.addRecordedSales()
+	}
+	return err
 }
 
 // addRecordedPools applies the file's creations and deletions. A creation without a response counts only if another call proves it.
@@ -77,7 +84,7 @@ func (s *settlement) addRecordedPools() error {
 			if !pool.IsDeleted && !s.isFrozen(origin) {
 				return fmt.Errorf("line=%d: pool=%q was not deleted, and its origin=%s has lost nothing", call.LineNumber, pool.Pool, s.Cluster.FormatShard(origin))
 			}
-			pool.IsDeleted = true
+			pool.IsDeleted, pool.deletionLine = true, cmp.Or(pool.deletionLine, call.LineNumber)
 		case request.Operation == protocol.OperationCreatePool:
 			pool := s.getPool(request.Pool)
 			if (pool.hasCreation || pool.CreatedLimit != 0) && !pool.IsDeleted && pool.CreatedLimit != request.Quantity {
@@ -128,6 +135,7 @@ func (s *settlement) addPart(shard topology.ShardID, phase protocol.RecoveryPhas
 	pool := s.getPool(part.Pool)
 	if pool.parent = cmp.Or(pool.parent, protocol.GetParent(part.Sale.GetAncestors())); part.IsDeleted {
 		pool.IsDeleted, pool.tombstoneShards = true, append(pool.tombstoneShards, shard)
+		s.mayBeCompacted[shard], s.hasTombstone[shard] = s.mayBeCompacted[shard] || part.MayBeCompacted, true
 		return
 	}
 	pool.isKnown, pool.allocated, pool.quarantined = true, pool.allocated+part.Allocated, pool.quarantined+part.RetiredUnits
@@ -170,6 +178,8 @@ func (s *settlement) planCreations() (imports []*plannedImport) {
 // settlePools frees each surplus, and gives every shard the tombstones and sales that it may have missed.
 func (s *settlement) settlePools() error {
 	byShard, shards := map[topology.ShardID][]*protocol.Settlement{}, s.Cluster.ListShards()
+	// Every part of a pool gets a lost close before the origin frees the surplus.
+	salesByShard := map[topology.ShardID][]*protocol.Settlement{}
 	for _, pool := range s.listPools() {
 		var targets []topology.ShardID
 		switch {
@@ -182,10 +192,21 @@ func (s *settlement) settlePools() error {
 			}
 		}
 		for _, shard := range targets {
-			byShard[shard] = append(byShard[shard], &pool.Settlement)
+			if pool.hasLostSaleCall && shard != s.Cluster.GetOrigin(pool.Pool) {
+				salesByShard[shard] = append(salesByShard[shard], &pool.Settlement)
+			} else {
+				byShard[shard] = append(byShard[shard], &pool.Settlement)
+			}
 		}
 	}
-	return sendInPages(s.Coordinator, byShard, func(request *protocol.RecoveryRequest, settlement *protocol.Settlement) {
+	if err := s.sendSettlements(salesByShard); err != nil {
+		return err
+	}
+	return s.sendSettlements(byShard)
+}
+
+func (s *settlement) sendSettlements(byShard map[topology.ShardID][]*protocol.Settlement) error {
+	return sendInPages(s.Coordinator, byShard, func(_ topology.ShardID, request *protocol.RecoveryRequest, settlement *protocol.Settlement) {
 		request.Step, request.Settlements = protocol.RecoveryStepSettle, append(request.Settlements, *settlement)
-	}, func([]*protocol.Settlement, *protocol.RecoveryReport) {})
+	}, func([]*protocol.Settlement, *protocol.RecoveryReport) error { return nil })
 }

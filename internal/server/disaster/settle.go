@@ -1,6 +1,7 @@
 package disaster
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -50,7 +51,11 @@ type settlement struct {
 	// frozenShards is in ascending order.
 	frozenShards []topology.ShardID
 	pools        map[string]*poolSum
-	result       SettleResult
+	// mayBeCompacted is as in protocol.Import, and hasTombstone says that any pool is deleted at the shard.
+	mayBeCompacted, hasTombstone map[topology.ShardID]bool
+	// hasPendingWrite holds the ids whose confirm or extension got no response.
+	hasPendingWrite map[string]bool
+	result          SettleResult
 }
 
 func (s *settlement) isFrozen(shard topology.ShardID) bool {
@@ -66,7 +71,7 @@ func (s *settlement) findFrozenHome(id string) (home topology.ShardID, isFrozen 
 
 // Settle ends the quarantine of every pool. It changes nothing until a dry run has found no conflict and no deficit.
 func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
-	s := &settlement{Coordinator: c, options: options}
+	s := &settlement{Coordinator: c, options: options, hasPendingWrite: map[string]bool{}}
 	if err := s.findFrozenShards(); err != nil || len(s.frozenShards) == 0 {
 		return s.result, err
 	}
@@ -78,6 +83,7 @@ func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 		func() error { return s.commitImports(imports) },
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepSeal, nil)) },
 		s.pollShards, s.checkDeficits, s.settlePools,
+		func() error { return s.sendImports(listRestarts(imports), false) },
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepActivate, nil)) },
 	} {
 		if err := runStep(); err != nil {
@@ -87,20 +93,25 @@ func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 	return s.result, nil
 }
 
-// commitImports saves the plan's expiries before the releases and raises, after which a repeat would not plan them.
+// commitImports saves the plan's expiries before the releases and raises, after which a repeat would not plan them. The
+// operator's grants are last, because their quantities depend on all others.
 func (s *settlement) commitImports(imports []*plannedImport) error {
-	var first, second []*plannedImport
+	var phases [3][]*plannedImport
 	for _, planned := range imports {
+		phase := 1
 		if planned.ID == "" || planned.HoldAction == protocol.HoldExpire {
-			first = append(first, planned)
-		} else {
-			second = append(second, planned)
+			phase = 0
+		} else if planned.isSurplus {
+			phase = 2
+		}
+		phases[phase] = append(phases[phase], planned)
+	}
+	for _, phase := range phases {
+		if err := s.sendImports(phase, false); err != nil {
+			return err
 		}
 	}
-	if err := s.sendImports(first, false); err != nil {
-		return err
-	}
-	return s.sendImports(second, false)
+	return nil
 }
 
 func (s *settlement) findFrozenShards() error {
@@ -119,11 +130,33 @@ func (s *settlement) findFrozenShards() error {
 			s.frozenShards, s.result.Shards = append(s.frozenShards, shard), append(s.result.Shards, s.describeShard(shard, report))
 		}
 	}
-	return err
+	return cmp.Or(err, s.checkImportVersions())
+}
+
+// checkImportVersions fails if a node that can lead a frozen shard would import by the rules of another release.
+func (s *settlement) checkImportVersions() error {
+	var names []string
+	hasUsableNode := len(s.frozenShards) == 0
+	for _, node := range s.listRespondingNodes() {
+		isAtFrozenSite := slices.ContainsFunc(s.frozenShards, func(shard topology.ShardID) bool { return shard.GetSiteIndex() == node.GetSiteIndex() })
+		if hasUsableNode = hasUsableNode || !s.hasOtherImportVersion(node); isAtFrozenSite && s.hasOtherImportVersion(node) {
+			names = append(names, s.Cluster.FormatNode(node))
+		}
+	}
+	switch {
+	case len(names) > 0:
+		return fmt.Errorf("nodes=%s of a recovered site run another release than this command; restart them with this one. Nothing was settled", strings.Join(names, ","))
+	case !hasUsableNode:
+		return errors.New("no node of a recovered site responds at its client_address")
+	}
+	return nil
 }
 
 func (s *settlement) planImports() ([]*plannedImport, error) {
 	if err := s.pollShards(); err != nil {
+		return nil, err
+	}
+	if err := s.checkUnfrozenIDs(); err != nil {
 		return nil, err
 	}
 	creations := s.planCreations()
@@ -134,9 +167,6 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 	imports, err := s.planCalls(append(slices.Clip(s.options.Calls), raises...))
 	if err == nil {
 		imports, err = s.planHolds(slices.Concat(creations, claims, imports))
-	}
-	if err == nil {
-		err = s.checkOwnGrants()
 	}
 	s.selectHoldActions(imports)
 	if err == nil {
@@ -164,6 +194,7 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 	}
 	s.limitRestarts(imports)
 	imports = append(imports, s.selectSpentRaises(optional)...)
+	s.expireUncertainHolds(imports)
 	s.expireResoldHolds(imports)
 	return append(imports, s.planSurpluses()...), s.checkDeficits()
 }
@@ -178,7 +209,7 @@ func (s *settlement) planSurpluses() (grants []*plannedImport) {
 			result.GrantID = fmt.Sprintf("@%s:assumed-sold-%d-%x", s.Cluster.FormatShard(home), s.Cluster.CountRecoveries(), hash[:12])
 			request := protocol.Request{Operation: protocol.OperationGrant, ID: result.GrantID, Pool: pool.Pool, Quantity: result.Surplus}
 			grants = append(grants, newImport(home, RecordedCall{ImportedCall: protocol.ImportedCall{Request: request}}))
-			grants[len(grants)-1].OmitsParents = pool.parent != ""
+			grants[len(grants)-1].OmitsParents, grants[len(grants)-1].isSurplus = pool.parent != "", true
 		}
 		if !pool.IsDeleted && (result.Quarantined != 0 || result.Surplus != 0) {
 			s.result.Pools = append(s.result.Pools, result)

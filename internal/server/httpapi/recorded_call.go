@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -16,34 +17,82 @@ import (
 // undeliveredProblems are the refusals of a write that has reached no shard.
 var undeliveredProblems = []*Problem{problemUnauthorized, ProblemForbidden, ProblemNotFound, problemMethodNotAllowed, problemRequestTimeout, problemTooLarge}
 
-// ParseRecordedCall parses a line of `escrowd cluster settle --calls`. hasEffect is false for a refusal that is not an outcome.
-func ParseRecordedCall(line []byte, cluster *topology.Cluster) (call protocol.ImportedCall, hasEffect bool, err error) {
+var recordedSaleOperations = map[string]protocol.Operation{
+	"open": protocol.OperationOpenPool, "close": protocol.OperationClosePool, "schedule": protocol.OperationSchedulePool, "placement": protocol.OperationPlacePool,
+}
+
+// RecordedLine is a line of `escrowd cluster settle --calls`.
+type RecordedLine struct {
+	protocol.ImportedCall
+	// HasEffect is false for a refusal that is not an outcome.
+	HasEffect bool
+	// OmitsChannel is set for a grant without that member, to which its token may have added one.
+	OmitsChannel bool
+}
+
+// ParseRecordedCall parses one line.
+func ParseRecordedCall(text []byte, cluster *topology.Cluster) (line RecordedLine, err error) {
+	if isInvalidRequest(text) {
+		return line, nil
+	}
 	var decoder bodyDecoder
 	var item object
-	decoder.parseBody(line, &item)
-	switch operation := item.takeText(fieldOp); string(operation) {
-	case "adjust":
-		call.Request = parseAdjustment(&item, item.takeName(fieldPool), nil)
-	case "create":
-		call.Request = parsePoolCreation(&item, item.takeName(fieldPool), cluster)
-	case "delete":
-		call.Request = protocol.Request{Operation: protocol.OperationDeletePool, Pool: item.takeName(fieldPool)}
-	default:
-		if call.Request = parseBatchItem(&item); call.Request.Operation == 0 && len(operation) > 0 {
-			return call, false, fmt.Errorf("%w, or else adjust, create or delete", item.finish())
-		}
+	decoder.parseBody(text, &item)
+	hasChannel := item.hasField(fieldChannel)
+	if string(item.values[fieldChannel]) == `""` { // It says that no token has added one.
+		item.takeValue(fieldChannel)
+		item.values[fieldChannel] = nil
 	}
+	if line.Request, err = parseRecordedRequest(&item, cluster); err != nil {
+		return line, err
+	}
+	line.HasEffect, line.OmitsChannel = true, line.Request.Operation == protocol.OperationGrant && !hasChannel
 	if item.isNull(fieldResponse) {
-		return call, false, makeAmbiguousResponseError(item.values[fieldResponse])
+		return line, makeAmbiguousResponseError(item.values[fieldResponse])
 	}
-	if !item.hasField(fieldResponse) {
-		return call, true, item.finish()
+	if item.hasField(fieldResponse) {
+		line.Response, line.HasEffect, err = parseRecordedResponse(item.takeValue(fieldResponse), line.Request.Operation)
 	}
-	call.Response, hasEffect, err = parseRecordedResponse(item.takeValue(fieldResponse), call.Request.Operation)
-	if call.IsClosure() && call.Request.Operation == protocol.OperationGrant { // It proves nothing about its pools.
-		call.Request = protocol.Request{Operation: protocol.OperationCancel, ID: call.Request.ID}
+	if line.IsClosure() && line.Request.Operation == protocol.OperationGrant { // It proves nothing about its pools.
+		line.Request = protocol.Request{Operation: protocol.OperationCancel, ID: line.Request.ID}
 	}
-	return call, hasEffect, cmp.Or(item.finish(), err)
+	return line, cmp.Or(item.finish(), err)
+}
+
+// isInvalidRequest reports whether a node has rejected the line's request, which then need not be valid here either.
+func isInvalidRequest(text []byte) bool {
+	var line struct {
+		Response struct {
+			Code string `json:"code"`
+		} `json:"response"`
+	}
+	return bytes.Contains(text, []byte(`"code"`)) && json.Unmarshal(text, &line, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) == nil &&
+		(line.Response.Code == problemInvalidRequest.code || slices.ContainsFunc(undeliveredProblems, func(known *Problem) bool { return known.code == line.Response.Code }))
+}
+
+func parseRecordedRequest(item *object, cluster *topology.Cluster) (request protocol.Request, err error) {
+	switch name := string(item.takeText(fieldOp)); name {
+	case "adjust":
+		return parseAdjustment(item, item.takeName(fieldPool), nil), nil
+	case "create":
+		return parsePoolCreation(item, item.takeName(fieldPool), cluster), nil
+	case "delete":
+		return protocol.Request{Operation: protocol.OperationDeletePool, Pool: item.takeName(fieldPool)}, nil
+	case "open", "close", "schedule", "placement":
+		request = protocol.Request{Operation: recordedSaleOperations[name], Pool: item.takeName(fieldPool), Query: &protocol.Query{SaleCallID: item.takeID(nil)}}
+		switch name {
+		case "placement":
+			request.Query.SiteWeights = item.takeSiteWeights(cluster, true)
+		case "schedule":
+			request.Query.Windows, err = parseWindows(item.takeValue(fieldWindows))
+		}
+		return request, cmp.Or(item.err, err)
+	default:
+		if request = parseBatchItem(item); request.Operation == 0 && name != "" {
+			err = fmt.Errorf("%w, or else adjust, create, delete, open, close, schedule or placement", item.finish())
+		}
+		return request, err
+	}
 }
 
 func makeAmbiguousResponseError(value jsontext.Value) error {
@@ -60,6 +109,7 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 		Released  *int64    `json:"released"`
 		Remaining int64     `json:"remaining"`
 		Outcome   string    `json:"outcome"`
+		Channel   string    `json:"channel"`
 		Delta     *int64    `json:"delta"`
 		Limit     *int64    `json:"limit"`
 		Items     []struct {
@@ -73,6 +123,7 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 	}
 	response = &protocol.Response{Code: protocol.CodeOK, Grant: protocol.Grant{
 		Pool: body.Pool, Quantity: body.Quantity, Remaining: body.Remaining, State: protocol.State(max(slices.Index(stateNames[:], body.State), 0)), ExpiresAtMillis: max(body.ExpiresAt.UnixMilli(), 0),
+		Outcome: protocol.Outcome(max(slices.Index(outcomeNames[:], body.Outcome), 0)), Channel: body.Channel,
 	}}
 	for _, item := range body.Items {
 		response.Grant.Cart = cmp.Or(response.Grant.Cart, &protocol.Cart{})
@@ -88,11 +139,17 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 	case body.Code == refusals[protocol.CodeGrantNotFound].problem.code &&
 		(operation == protocol.OperationConfirm || operation == protocol.OperationExtend || operation == protocol.OperationRelease || operation == protocol.OperationAmend):
 		response.Code = protocol.CodeGrantNotFound
-	case slices.ContainsFunc(refusals[:], func(known refusal) bool { return known.problem != nil && known.problem.code == body.Code }),
-		slices.ContainsFunc(undeliveredProblems, func(known *Problem) bool { return known.code == body.Code }):
+	case slices.ContainsFunc(refusals[:], func(known refusal) bool { return known.problem != nil && known.problem.code == body.Code }):
 		return nil, false, nil
 	case body.Code != "":
 		return nil, false, fmt.Errorf("response.code=%.*q is unknown", maxExcerptLength, body.Code)
+	case body.Outcome != "" && response.Grant.Outcome == 0, body.State != "" && !slices.Contains(stateNames[:], body.State):
+		return nil, false, fmt.Errorf("response=%s has an unknown outcome or state", formatExcerpt(value))
+	case body.Channel != "" && (len(body.Channel) > protocol.MaxChannelLength || validateName("channel", body.Channel) != nil):
+		return nil, false, fmt.Errorf("response.channel=%.*q is invalid", maxExcerptLength, body.Channel)
+	case response.Grant.Outcome > protocol.OutcomeGranted && operation != protocol.OperationCancel:
+		return parseRefusedOutcome(response.Grant.Outcome, operation)
+	case operation.IsSaleCall() && body.Pool != "":
 	case body.Released != nil:
 		response.Released = *body.Released
 	case body.Outcome == "" && body.State == "" && body.ExpiresAt.IsZero() && body.Delta == nil && body.Limit == nil:
@@ -101,4 +158,16 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 		response = nil
 	}
 	return response, true, nil
+}
+
+// parseRefusedOutcome takes that of a read, which an application has saved as a write's response.
+func parseRefusedOutcome(outcome protocol.Outcome, operation protocol.Operation) (response *protocol.Response, hasEffect bool, err error) {
+	switch {
+	case operation != protocol.OperationGrant:
+		return nil, false, fmt.Errorf("response.outcome=%q is possible only for a grant or a cancel", outcomeNames[outcome])
+	case outcome == protocol.OutcomeSoldOut:
+		return &protocol.Response{Code: protocol.CodeSoldOut}, true, nil
+	default:
+		return &protocol.Response{Code: protocol.CodeCancelled}, true, nil
+	}
 }

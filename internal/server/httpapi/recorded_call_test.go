@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -32,18 +33,37 @@ func FuzzParseRecordedCall(f *testing.F) {
 		{grant + `,"response":{"outcome":"granted"}}`, "", true},
 		{grant + `,"response":{"code":"unauthorized"}}`, "", false},
 		{grant + `,"ttl":1}`, "ttl", false},
-		{`{"op":"close","pool":"show"}`, "or else adjust", false},
+		{`{"op":"reopen","pool":"show"}`, "or else adjust", false},
+		{`{"op":"close","pool":"show"}`, "id", false},
+		{`{"op":"close","pool":"show","id":"a","response":{"id":"a","pool":"show","open":false}}`, "", true},
+		{`{"op":"schedule","pool":"show","id":"a","windows":[{"channel":"fans"}]}`, "", true},
+		{`{"op":"schedule","pool":"show","id":"a"}`, "windows is required", false},
+		{`{"op":"placement","pool":"show","id":"a","site_weights":{"fra":1}}`, "", true},
+		{`{"op":"grant","id":"a","quantity":-1,"seat":7,"response":{"code":"invalid_request"}}`, "", false},
+		{grant + `,"channel":""}`, "", true},
+		{grant + `,"response":{"outcome":"refused"}}`, "unknown outcome", false},
+		{`{"op":"confirm","grant_id":"a","response":{"outcome":"sold_out"}}`, "only for a grant", false},
 		{`{"op":"delete"}`, "pool is required", false},
 	} {
-		_, hasEffect, err := ParseRecordedCall([]byte(test.line), cluster)
+		line, err := ParseRecordedCall([]byte(test.line), cluster)
+		hasEffect := line.HasEffect
 		if (err == nil) != (test.expectedError == "") || err == nil && hasEffect != test.hasEffect || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 			f.Errorf("hasEffect=%t and err=%v, expected %+v", hasEffect, err, test)
 		}
 		f.Add([]byte(test.line))
 	}
 	f.Fuzz(func(t *testing.T, line []byte) {
-		if call, _, err := ParseRecordedCall(line, cluster); err == nil && call.Request.Operation == 0 {
+		if call, err := ParseRecordedCall(line, cluster); err == nil && call.HasEffect && call.Request.Operation == 0 {
 			t.Errorf("line=%q was accepted without an operation", line)
 		}
 	})
+}
+
+func TestRecordedReadKeepsItsRefusal(t *testing.T) {
+	for outcome, expected := range map[string]protocol.Code{"granted": protocol.CodeOK, "sold_out": protocol.CodeSoldOut, "cancelled": protocol.CodeCancelled} {
+		text := `{"op":"grant","id":"a","pool":"show","quantity":2,"response":{"id":"a","pool":"show","quantity":2,"outcome":"` + outcome + `","state":"none","remaining":0}}`
+		if line, err := ParseRecordedCall([]byte(text), &topology.Cluster{}); err != nil || line.Response.Code != expected {
+			t.Errorf("outcome=%s has response=%+v and err=%v, expected code=%d", outcome, line.Response, err, expected)
+		}
+	}
 }

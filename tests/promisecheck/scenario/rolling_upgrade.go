@@ -59,9 +59,14 @@ func settleDuringUpgrade(run *run) {
 	run.requireSuccess(run.deployment.SetBinary(oldBinary))
 	run.startNodes("fra-0")
 	run.requireSuccess(run.deployment.SetBinary(nextBinary))
+	run.prepareSettlement = func(callsPath string) { // Only the recovered site must run the command's build.
+		_, err := run.cluster.RunConfigCommand(run.ctx, "cluster", "settle", "--calls", callsPath)
+		run.expectError(err, "nodes=fra-0 of a recovered site run another release")
+		run.restartOnBinary(nextBinary, "fra-0")
+	}
 	run.recoverAndSettle("fra", "--site", "fra")
 
-	run.restartOnBinary(oldBinary, "fra-1", "fra-2", "iad-0", "iad-1")
+	run.restartOnBinary(oldBinary, "fra-0", "fra-1", "fra-2", "iad-0", "iad-1")
 	run.expectProgress()
 	run.restartOnBinary(nextBinary, run.listNodes(running)...)
 	run.requireSuccess(run.finalizeUpgrade())

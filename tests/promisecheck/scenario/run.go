@@ -52,6 +52,8 @@ type run struct {
 	load            *traffic.Load
 	lastAction      string
 	err             error
+	// prepareSettlement, unless it is nil, precedes the first settlement with a complete file.
+	prepareSettlement func(callsPath string)
 }
 
 // Execute runs the scenario in an empty directory, and leaves record.jsonl and the cluster's files there.

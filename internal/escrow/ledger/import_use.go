@@ -1,0 +1,167 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// "Uses of an id" in spec/settlement.md.
+
+// reuseRecordPrefix + id has the pools, separated by "\x00", of the record that an import has replaced. Without it, a repeat of
+// the settlement could take the lines of that use for lost calls.
+const reuseRecordPrefix = "\x1e"
+
+func (header *recordHeader) listPools() (pools []string) {
+	for name := range header.rangePools() {
+		pools = append(pools, string(name))
+	}
+	return pools
+}
+
+// getLastRecord also returns a record whose pools are all deleted.
+func (ledger *Ledger) getLastRecord(id string) (record Record, pools []string, found bool, err error) {
+	header, body, _, err := ledger.readRecord(id)
+	if err != nil || len(body) == 0 {
+		return record, nil, false, err
+	}
+	pools = header.listPools()
+	if err = record.decode(&header, body); !header.isPresent && record.Pool != "" {
+		pools = []string{record.Pool}
+	}
+	return record, pools, true, err
+}
+
+func (current *importer) loadRecord() (err error) {
+	for _, name := range current.imported.DeletedPools {
+		if pool := current.openPool(name); !pool.IsDeleted() {
+			pool.SetDeleted(false)
+		}
+	}
+	if current.id == "" {
+		return nil
+	}
+	switch current.record, current.found, err = current.GetRecord(current.id); {
+	case err != nil:
+	case current.found:
+		return current.findLastExchange()
+	case current.imported.ContinuesRecord:
+		current.record, _, current.found, err = current.getLastRecord(current.id)
+	default:
+		_, current.earlierPools, _, err = current.getLastRecord(current.id)
+	}
+	return err
+}
+
+func (current *importer) markReuse() error {
+	if current.found && len(current.earlierPools) > 0 {
+		current.putDependentRecord(reuseRecordPrefix+current.id, &current.record, change{}, []byte(strings.Join(current.earlierPools, "\x00")))
+	}
+	return nil
+}
+
+// WasPurgedBefore reports whether the shard, or a predecessor, has purged pool by the Unix time timeMillis.
+func (ledger *Ledger) WasPurgedBefore(pool string, timeMillis int64) (bool, error) {
+	header, _, _, err := ledger.readRecord(purgeRecordPrefix + pool)
+	return header.isPresent && header.timeMillis <= timeMillis, err
+}
+
+func (current *importer) probeUses() (err error) {
+	probe := &protocol.ImportProbe{}
+	if current.record, probe.Pools, current.found, err = current.getLastRecord(current.id); err != nil {
+		return err
+	}
+	probe.IsPermanent, current.result.Probe = current.found && (current.record.IsAdjustment || len(probe.Pools) == 0), probe
+	_, body, _, err := current.readRecord(reuseRecordPrefix + current.id)
+	if len(body) > 0 {
+		probe.EarlierPools = strings.Split(string(body), "\x00")
+	}
+	for index := 0; err == nil && index < len(current.imported.Calls); index++ {
+		call := &current.imported.Calls[index]
+		isSaved, savedErr := current.isCallSaved(call)
+		if probe.IsSaved, err = append(probe.IsSaved, isSaved), savedErr; err == nil && !isSaved {
+			err = current.addEarlierPools(probe, &call.Request)
+		}
+	}
+	return err
+}
+
+// addEarlierPools looks for a result of request that another use of the id has left.
+func (current *importer) addEarlierPools(probe *protocol.ImportProbe, request *protocol.Request) error {
+	var keys []string
+	switch request.Operation {
+	case protocol.OperationRelease:
+		keys = []string{getReleaseKey(request.ID, request.ReleaseID), getReleaseKey(request.ID, GetReleaseID(request.ReleaseID, request.Pool))}
+	case protocol.OperationExtend:
+		keys = []string{getExtensionKey(request.ID, request.ReleaseID)}
+	case protocol.OperationAmend:
+		keys = []string{getAmendmentKey(request)}
+	default:
+	}
+	for _, key := range keys {
+		header, _, _, err := current.readRecord(key)
+		if err != nil {
+			return err
+		}
+		if pools := header.listPools(); len(pools) > 0 && pools[0] != current.record.GetFirstItem().Pool && !slices.Contains(probe.EarlierPools, pools[0]) {
+			probe.EarlierPools = append(probe.EarlierPools, pools...)
+		}
+	}
+	return nil
+}
+
+// isCallSaved reports whether the record reflects a call that follows its decision.
+func (current *importer) isCallSaved(call *protocol.ImportedCall) (found bool, err error) {
+	switch request, record := &call.Request, &current.record; {
+	case !current.found:
+	case request.Operation == protocol.OperationConfirm:
+		found = record.ConfirmedUnits > 0
+	case request.Operation == protocol.OperationCancel:
+		found = record.HasCancelResult
+	case request.Operation == protocol.OperationRelease:
+		itemPool, _, _ := record.SelectReleasedItem(request)
+		_, found, err = current.GetRelease(current.id, GetReleaseID(request.ReleaseID, itemPool), record)
+	case request.Operation == protocol.OperationExtend:
+		var saved ExtensionRecord
+		saved, _, err = current.GetExtension(current.id, request.ReleaseID, record)
+		found = saved.Code == protocol.CodeOK
+	case request.Operation == protocol.OperationAmend:
+		_, found, err = current.GetAmendment(request, record)
+	}
+	return found, err
+}
+
+func (current *importer) findLastExchange() error {
+	for index := 0; current.imported.MayBeCompacted && index < len(current.imported.Calls); index++ {
+		if call := &current.imported.Calls[index]; call.Request.Operation == protocol.OperationAmend && hasAddition(&call.Request) {
+			if isSaved, err := current.isCallSaved(call); err != nil {
+				return err
+			} else if isSaved {
+				current.lastExchangeLine = max(current.lastExchangeLine, call.LineNumber)
+			}
+		}
+	}
+	return nil
+}
+
+// predatesExchange reports whether call was made while the grant had only pools that are now deleted. The inherited record
+// then reflects it, although cluster version 8 lets a compaction drop its result.
+func (current *importer) predatesExchange(call *protocol.ImportedCall) bool {
+	areDeleted := func(items []protocol.Item) bool {
+		return len(items) > 0 && !slices.ContainsFunc(items, func(item protocol.Item) bool {
+			return slices.ContainsFunc(append([]string{item.Pool}, current.getAncestors(item.Pool)...), func(pool string) bool { return !current.isPoolDeleted([]byte(pool)) })
+		})
+	}
+	switch request, record := &call.Request, &current.record; {
+	case call.LineNumber >= current.lastExchangeLine || !areDeleted(record.listRequestedItems()):
+		return false
+	case request.Operation == protocol.OperationRelease:
+		index := record.findReleasedIndex(request)
+		return index >= 0 && areDeleted([]protocol.Item{{Pool: record.Items[index].Pool}}) && request.Quantity > record.getOwnRemaining(index)
+	case request.Operation == protocol.OperationAmend && call.ListReportedItems() == nil:
+		return areDeleted(request.Cart.Items)
+	default:
+		return (request.Operation == protocol.OperationAmend || request.Operation == protocol.OperationExtend) && areDeleted(call.ListReportedItems())
+	}
+}

@@ -1,0 +1,207 @@
+package disaster
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// "Uses of an id" in spec/settlement.md.
+
+// callGroup holds the writes on one id, in the order of the file.
+type callGroup struct {
+	id       string
+	home     topology.ShardID
+	isFrozen bool
+	calls    []RecordedCall
+	// probe has IsSaved for the calls up to the last decision.
+	probe protocol.ImportProbe
+	// continuesRecord is as in protocol.Import.
+	continuesRecord bool
+}
+
+func listPoolNames(items []protocol.Item) (pools []string) {
+	for _, item := range items {
+		if item.Pool != "" {
+			pools = append(pools, item.Pool)
+		}
+	}
+	return pools
+}
+
+func hasCommonPool(left, right []string) bool {
+	return slices.ContainsFunc(left, func(pool string) bool { return slices.Contains(right, pool) })
+}
+
+func includesPools(all, pools []string) bool {
+	return !slices.ContainsFunc(pools, func(pool string) bool { return !slices.Contains(all, pool) })
+}
+
+func (s *settlement) hasLivePool(pools []string) bool {
+	return slices.ContainsFunc(pools, func(pool string) bool { return !s.getPool(pool).IsDeleted })
+}
+
+// addAncestors returns pools with their ancestors.
+func (s *settlement) addAncestors(pools []string) (lineages []string) {
+	for _, pool := range pools {
+		lineages = append(lineages, s.listLineage(pool)...)
+	}
+	return lineages
+}
+
+// listDecidedPools returns the pools whose deletion erases the record of a grant or an adjustment.
+func (s *settlement) listDecidedPools(call *protocol.ImportedCall) []string {
+	pools := listPoolNames(call.Request.ListItems())
+	switch chosen := listPoolNames(call.ListReportedItems()); {
+	case call.IsSoldOut() || call.Request.Operation == protocol.OperationAdjust:
+		return pools
+	case call.Request.IsChoice() && len(chosen) > 0:
+		return append(pools, s.addAncestors(chosen)...)
+	default:
+		return s.addAncestors(pools)
+	}
+}
+
+// listMissingTombstones returns the deleted pools that bear on an id, and that its home does not know to be deleted.
+func (s *settlement) listMissingTombstones(group *callGroup) []string {
+	return slices.DeleteFunc(slices.Clone(group.probe.Pools), func(name string) bool {
+		return !s.getPool(name).IsDeleted || slices.Contains(s.getPool(name).tombstoneShards, group.home)
+	})
+}
+
+// selectLastUses removes from each group the calls that a deletion has erased.
+func (s *settlement) selectLastUses(groups []*callGroup) error {
+	if slices.ContainsFunc(slices.Collect(maps.Values(s.pools)), func(pool *poolSum) bool { return pool.IsDeleted }) {
+		if err := s.probeIDs(groups); err != nil {
+			return err
+		}
+	}
+	var errs []error
+	for _, group := range groups {
+		if err := s.selectLastUse(group); err != nil && len(errs) < maxListedErrors {
+			errs = append(errs, err)
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (s *settlement) probeIDs(groups []*callGroup) error {
+	groups = slices.DeleteFunc(slices.Clone(groups), func(group *callGroup) bool { return !group.isFrozen })
+	probes := make([]*plannedImport, len(groups))
+	for index, group := range groups {
+		probes[index] = &plannedImport{Import: protocol.Import{ID: group.id, IsProbe: true}, shard: group.home}
+		endIndex := 0
+		for callIndex := range group.calls {
+			if group.calls[callIndex].IsDecision() {
+				endIndex = callIndex
+			}
+		}
+		for _, call := range group.calls[:endIndex] {
+			probes[index].Calls = append(probes[index].Calls, protocol.ImportedCall{Request: call.Request})
+		}
+	}
+	err := s.exchangeImports(probes, true)
+	for index := 0; err == nil && index < len(groups); index++ {
+		if probes[index].result.Probe == nil {
+			return fmt.Errorf("shard=%s has not described id=%q", s.Cluster.FormatShard(groups[index].home), groups[index].id)
+		}
+		groups[index].probe = *probes[index].result.Probe
+	}
+	return err
+}
+
+func (s *settlement) selectLastUse(group *callGroup) error {
+	trace := &useTrace{settlement: s, callGroup: group}
+	if err := trace.traceUses(); err != nil {
+		return err
+	}
+	use := trace.findLastUse()
+	var selected []RecordedCall
+	for index, call := range group.calls {
+		isSelected := closesID(&call.ImportedCall)
+		switch {
+		case isSelected:
+		case use == nil:
+			isSelected = group.probe.IsPermanent && call.Request.Operation == protocol.OperationCancel
+		case call.IsDecision(): // The shard names a second use with a live pool as a conflict.
+			isSelected = trace.findDecidedUse(&call) == use || s.hasLivePool(trace.findDecidedUse(&call).listLifetimePools()) && (!call.IsUncertain() || !use.isCertain())
+		default:
+			var isAmbiguous bool
+			if isSelected, isAmbiguous = trace.assignCall(use, index, &call); isAmbiguous && !call.IsUncertain() {
+				return makeAmbiguityError(&call)
+			}
+		}
+		if isSelected {
+			selected = append(selected, call)
+		}
+	}
+	group.calls, group.continuesRecord = selected, use != nil && use.isRecorded
+	return nil
+}
+
+func makeAmbiguityError(call *RecordedCall) error {
+	return fmt.Errorf("line=%d id=%q is ambiguous: remove it if it belongs to an order of a deleted pool; otherwise add its response, and list it after its grant's success",
+		call.LineNumber, call.Request.ID)
+}
+
+// closesID reports whether the response shows that the id can never be granted.
+func closesID(call *protocol.ImportedCall) bool {
+	return call.IsClosure() || call.Response != nil && call.Response.Grant.Outcome == protocol.OutcomeCancelled
+}
+
+// assignCall reports whether the call at index, which is no decision, belongs to use. Its pools decide that, or else its position.
+func (trace *useTrace) assignCall(use *idUse, index int, call *RecordedCall) (isSelected, isAmbiguous bool) {
+	reported, named := listPoolNames(call.ListReportedItems()), listPoolNames(call.Request.ListItems())
+	followsProof := index > use.proofIndex
+	switch {
+	case hasCommonPool(reported, use.pools) || trace.hasLivePool(trace.addAncestors(reported)):
+		return true, false
+	case len(reported) > 0 && followsProof && call.Request.Operation == protocol.OperationConfirm:
+		call.Response = nil // A frozen shard has replayed the earlier use's confirm, and the application relies on it.
+		return true, false
+	case len(reported) > 0 || hasCommonPool(named, trace.earlierPools):
+		return false, false
+	case followsProof || call.IsSuccess() && hasCommonPool(named, use.pools):
+		return true, false
+	case call.IsSuccess() && len(named) > 0:
+		return trace.hasLivePool(trace.addAncestors(named)), false
+	}
+	followsAttempt, deletionLine := index > use.attemptIndex, trace.getDeletionLine(trace.earlierPools)
+	switch {
+	case len(trace.earlierPools) == 0 && followsAttempt:
+		return true, false
+	case len(trace.earlierPools) == 0:
+		return trace.assignEarlyCall(index, call)
+	case call.LineNumber < deletionLine || deletionLine == 0 && !followsAttempt:
+		return false, false
+	default:
+		isSelected = followsAttempt && deletionLine > 0
+		return isSelected, !isSelected
+	}
+}
+
+// assignEarlyCall takes a call that precedes every line of the grant, with no sign of an earlier use. The grant's response is
+// then that of a retry, unless the shard can have lost those signs.
+func (trace *useTrace) assignEarlyCall(index int, call *RecordedCall) (isSelected, isAmbiguous bool) {
+	leavesNoResult := call.Request.Operation == protocol.OperationConfirm || call.Request.Operation == protocol.OperationCancel
+	switch {
+	case !trace.hasTombstone[trace.home]:
+		return true, false
+	case index < len(trace.probe.IsSaved) && trace.probe.IsSaved[index]:
+		return false, false
+	default:
+		isAmbiguous = trace.mayBeCompacted[trace.home] || leavesNoResult && len(trace.probe.Pools) > 0
+		return !isAmbiguous, isAmbiguous
+	}
+}
+
+func (s *settlement) getDeletionLine(pools []string) (lineNumber int) {
+	for _, pool := range pools {
+		lineNumber = max(lineNumber, s.getPool(pool).deletionLine)
+	}
+	return lineNumber
+}
