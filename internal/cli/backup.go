@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -17,23 +18,40 @@ func addBackupCommand(group *cobra.Command, flags *remoteFlags) {
 The backup has no keys or tokens. "escrowd cluster recover --from DIRECTORY" restores it: see docs/backups.md.`
 	follows := command.Flags().Bool("follow", false, "repeat every second until interrupted")
 	group.AddCommand(bindConfigAction(command, func(command *cobra.Command, file *config.File, arguments []string) error {
-		return useBackup(arguments[0], file.Cluster.ID, disaster.CreateBackup, func(backup *disaster.Backup) error {
-			run := &backupRun{flags: flags, backup: backup, file: file, directory: arguments[0]}
-			if *follows {
-				return run.followCluster(command)
-			}
-			result, err := run.updateBackup(command.Context())
-			if err != nil {
-				return err
-			}
-			return (&remote{command: command, isJSON: flags.isJSON}).printResult(result, (&table{header: "SHARDS\tADDED BYTES"}).addRow(result.ShardCount, result.AddedBytes))
-		})
+		run := &backupRun{flags: flags, directory: arguments[0]}
+		run.file = file
+		if _, err := run.reloadInputs(); err != nil {
+			return err
+		}
+		if *follows {
+			return run.followCluster(command)
+		}
+		result, err := run.updateBackup(command.Context())
+		if err != nil {
+			return err
+		}
+		return (&remote{command: command, isJSON: flags.isJSON}).printResult(result, (&table{header: "SHARDS\tADDED BYTES"}).addRow(result.ShardCount, result.AddedBytes))
 	}))
 }
 
-// useBackup locks the directory at path while use runs.
-func useBackup(path, clusterID string, open func(disk.FS, string) (*disaster.Backup, error), use func(*disaster.Backup) error) error {
-	directory, err := disk.OpenDirectory(path)
+// useBackupForRestore is for a command that holds the lock of config.Edit on file, which may be the backup's own.
+func useBackupForRestore(path string, file *config.File, use func(*disaster.Backup) error) error {
+	directoryInfo, err := os.Stat(path)
+	if err != nil {
+		return fmt.Errorf("--from: %w", err)
+	}
+	openDirectory := disk.OpenDirectory
+	if lockedInfo, err := os.Stat(config.GetLockedDirectory(file.Path)); err == nil && os.SameFile(lockedInfo, directoryInfo) {
+		openDirectory = disk.OpenLockedDirectory
+	}
+	return useBackup(path, file.Cluster.ID, openDirectory, disaster.OpenBackup, func(backup *disaster.Backup, _ disk.FS) error { return use(backup) })
+}
+
+// useBackup keeps the directory at path open while use runs.
+func useBackup(path, clusterID string, openDirectory func(string) (*disk.Directory, error), open func(disk.FS, string) (*disaster.Backup, error),
+	use func(*disaster.Backup, disk.FS) error,
+) error {
+	directory, err := openDirectory(path)
 	if err != nil {
 		return fmt.Errorf("directory=%q: %w", path, err)
 	}
@@ -41,5 +59,5 @@ func useBackup(path, clusterID string, open func(disk.FS, string) (*disaster.Bac
 	if err != nil {
 		return errors.Join(fmt.Errorf("directory=%q: %w", path, err), directory.Close())
 	}
-	return errors.Join(use(backup), backup.Close(), directory.Close())
+	return errors.Join(use(backup, directory), backup.Close(), directory.Close())
 }

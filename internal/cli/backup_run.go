@@ -6,26 +6,28 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/server/disaster"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
-const backupInterval = time.Second
+const (
+	backupInterval       = time.Second
+	currentBackupMessage = "the backup is current"
+)
 
 // backupRun is one `escrowd cluster backup`.
 type backupRun struct {
+	backupInputs
 	flags       *remoteFlags
-	backup      *disaster.Backup
-	file        *config.File
 	directory   string
-	savedConfig string
 	lastMessage string
 }
 
@@ -34,102 +36,124 @@ type backupResult struct {
 	AddedBytes int64 `json:"added_bytes"`
 }
 
-// startShards calls update concurrently for each shard. wait returns the error of the first shard that has one.
-func (run *backupRun) startShards(ctx context.Context, update func(shardIndex int, backup *disaster.ShardBackup) error) (wait func() error, err error) {
+// backupPass is disaster.ShardBackup.RunPass.
+type backupPass func() (addedBytes int64, err error)
+
+// runShards opens the directory, and calls update concurrently for each shard. Meanwhile it calls supervise, which must call wait.
+// That returns the error of the first shard that has one.
+func (run *backupRun) runShards(ctx context.Context, update func(shardIndex int, runPass backupPass) error, supervise func(backup *disaster.Backup, wait func() error) error) error {
 	coordinator, err := run.flags.newCoordinator(ctx, run.file)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var group sync.WaitGroup
-	shards := run.file.Cluster.ListShards()
-	errs := make([]error, len(shards))
-	for index, shard := range shards {
-		backup := coordinator.NewShardBackup(run.backup, shard)
-		group.Go(func() { errs[index] = errors.Join(update(index, backup), backup.Close()) })
-	}
-	return func() error {
-		group.Wait()
-		return cmp.Or(errs...)
-	}, nil
+	return useBackup(run.directory, run.file.Cluster.ID, disk.OpenDirectory, disaster.CreateBackup, func(backup *disaster.Backup, directory disk.FS) error {
+		if err = backup.CheckConfiguration(run.file.Cluster); err == nil {
+			err = run.saveConfig(false)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: directory=%q: %w", disaster.ErrBackupIncomplete, run.directory, err)
+		}
+		var group sync.WaitGroup
+		shards := run.file.Cluster.ListShards()
+		errs := make([]error, len(shards))
+		for index, shard := range shards {
+			fs := &watchedFS{FS: directory, path: run.directory, files: map[string]os.FileInfo{}}
+			shardBackup := coordinator.NewShardBackup(backup.UseFS(fs), shard)
+			group.Go(func() {
+				errs[index] = errors.Join(update(index, func() (int64, error) { return fs.runVerified(shardBackup.RunPass) }), shardBackup.Close())
+			})
+		}
+		return supervise(backup, func() error {
+			group.Wait()
+			return cmp.Or(errs...)
+		})
+	})
 }
 
 func (run *backupRun) updateBackup(ctx context.Context) (backupResult, error) {
-	if err := run.saveConfig(); err != nil {
-		return backupResult{}, fmt.Errorf("%w: %w", disaster.ErrBackupIncomplete, err)
-	}
 	var totalBytes atomic.Int64
-	wait, err := run.startShards(ctx, func(_ int, backup *disaster.ShardBackup) error {
-		addedBytes, err := backup.RunPass()
+	err := run.runShards(ctx, func(_ int, runPass backupPass) error {
+		addedBytes, err := runPass()
 		totalBytes.Add(addedBytes)
 		return err
+	}, func(backup *disaster.Backup, wait func() error) error {
+		if err := wait(); err != nil {
+			return err
+		}
+		return errors.Join(backup.VerifyIdentity(), run.saveConfig(true))
 	})
-	if err == nil {
-		err = wait()
-	}
 	return backupResult{len(run.file.Cluster.ListShards()), totalBytes.Load()}, err
 }
 
-// saveConfig adopts a changed configuration, which may have added or recovered shards.
-func (run *backupRun) saveConfig() error {
-	text, err := os.ReadFile(run.file.Path)
-	if err != nil || string(text) == run.savedConfig {
-		return err
+// followCluster opens and verifies the directory again after each change of its inputs, and after an error that may pass.
+func (run *backupRun) followCluster(command *cobra.Command) error {
+	for command.Context().Err() == nil {
+		err := run.followConfiguration(command)
+		if err == nil {
+			continue
+		}
+		if !slices.ContainsFunc([]error{disaster.ErrBackupIncomplete, errFileChanged, syscall.ENOSPC, syscall.EDQUOT}, func(transient error) bool { return errors.Is(err, transient) }) {
+			return err
+		}
+		run.printChange(command, describeFailure(err))
+		awaitNextPass(command.Context())
+		_, _ = run.reloadInputs() // followConfiguration repeats it, and reports its error.
 	}
-	file, err := config.Load(run.file.Path)
-	if err != nil {
-		return err
-	}
-	if file.Cluster.ID != run.file.Cluster.ID {
-		return fmt.Errorf("file=%q now describes cluster=%q, expected %q", file.Path, file.Cluster.ID, run.file.Cluster.ID)
-	}
-	if err := config.ReplaceFile(filepath.Join(run.directory, config.FileName), text, 0o644); err != nil {
-		return err
-	}
-	run.file, run.savedConfig = file, string(text)
 	return nil
 }
 
-func (run *backupRun) followCluster(command *cobra.Command) (err error) {
-	_ = run.saveConfig() // followConfiguration repeats it, and reports its error.
-	for err == nil && command.Context().Err() == nil {
-		err = run.followConfiguration(command)
-	}
-	return err
-}
-
-// followConfiguration returns once the configuration has changed. It prints each change between success and failure.
+// followConfiguration returns once an input has changed. It prints each change between success and failure.
 func (run *backupRun) followConfiguration(command *cobra.Command) error {
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
-	file, lastErrs := run.file, make([]atomic.Pointer[error], len(run.file.Cluster.ListShards()))
-	wait, err := run.startShards(ctx, func(shardIndex int, backup *disaster.ShardBackup) error {
+	lastErrs := make([]atomic.Pointer[error], len(run.file.Cluster.ListShards()))
+	return run.runShards(ctx, func(shardIndex int, runPass backupPass) error {
 		defer cancel()
 		for isFollowing := true; isFollowing; isFollowing = awaitNextPass(ctx) {
-			_, err := backup.RunPass()
+			_, err := runPass()
 			if err != nil && !errors.Is(err, disaster.ErrBackupIncomplete) {
 				return err
 			}
 			lastErrs[shardIndex].Store(&err)
 		}
 		return nil
+	}, func(backup *disaster.Backup, wait func() error) error {
+		err := run.reportPasses(ctx, command, backup, lastErrs)
+		cancel()
+		return cmp.Or(wait(), err)
 	})
-	if err != nil {
-		return err
-	}
-	for run.file == file && awaitNextPass(ctx) {
-		if err := run.saveConfig(); err != nil {
-			run.printChange(command, fmt.Sprintf("%v: %v", disaster.ErrBackupIncomplete, err))
-		} else if message := describePasses(lastErrs); run.file == file && ctx.Err() == nil {
+}
+
+func (run *backupRun) reportPasses(ctx context.Context, command *cobra.Command, backup *disaster.Backup, lastErrs []atomic.Pointer[error]) error {
+	for awaitNextPass(ctx) {
+		if err := backup.VerifyIdentity(); err != nil {
+			return fmt.Errorf("%w: directory=%q: %w", disaster.ErrBackupIncomplete, run.directory, err)
+		}
+		hasChanged, err := run.reloadInputs()
+		if hasChanged {
+			return nil
+		}
+		message := describePasses(lastErrs)
+		if err = cmp.Or(err, run.saveConfig(message == currentBackupMessage)); err != nil {
+			message = describeFailure(err)
+		}
+		if ctx.Err() == nil {
 			run.printChange(command, message)
 		}
 	}
-	cancel()
-	return wait()
+	return nil
+}
+
+func describeFailure(err error) string {
+	if errors.Is(err, disaster.ErrBackupIncomplete) {
+		return err.Error()
+	}
+	return fmt.Sprintf("%v: %v", disaster.ErrBackupIncomplete, err)
 }
 
 // describePasses returns "" while no pass has failed, and some shard has not ended its first.
 func describePasses(lastErrs []atomic.Pointer[error]) string {
-	message := "the backup is current"
+	message := currentBackupMessage
 	for index := range lastErrs {
 		if err := lastErrs[index].Load(); err == nil {
 			message = ""

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/escrowd/escrowd/internal/base/durable"
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/disaster"
-	"github.com/escrowd/escrowd/internal/storage"
 )
 
 // pendingRecoveryName is the file beside the configuration that identifies a recovery whose shards are still to be created.
@@ -41,16 +41,15 @@ It cannot be undone, but is safe to interrupt and to repeat. See docs/runbook.md
 			return err
 		}
 		if !command.Flags().Changed("from") {
-			return recoverShards(command, flags, file, options)
+			return recoverShards(command, flags, file, options, func(uint32) error { return nil })
 		}
-		if _, err := os.Stat(*backupPath); err != nil {
-			return fmt.Errorf("--from: %w", err)
-		}
-		return useBackup(*backupPath, file.Cluster.ID, disaster.OpenBackup, func(backup *disaster.Backup) error {
-			if options.Sources, err = backup.ListSources(file.Cluster, options.Shards); err != nil {
+		return useBackupForRestore(*backupPath, file, func(backup *disaster.Backup) error {
+			if err := backup.AddToOptions(file.Cluster, &options); err != nil {
 				return fmt.Errorf("--from=%q: %w", *backupPath, err)
 			}
-			return recoverShards(command, flags, file, options)
+			return recoverShards(command, flags, file, options, func(number uint32) error {
+				return backup.SaveRestoreNumber(max(number, options.LastRestoreNumber))
+			})
 		})
 	}))
 }
@@ -78,7 +77,7 @@ func selectShards(cluster *topology.Cluster, shardNames, siteNames []string) (sh
 	return shards, err
 }
 
-func recoverShards(command *cobra.Command, flags *remoteFlags, file *config.File, options disaster.RecoverOptions) error {
+func recoverShards(command *cobra.Command, flags *remoteFlags, file *config.File, options disaster.RecoverOptions, saveNumber func(uint32) error) error {
 	coordinator, err := flags.newCoordinator(command.Context(), file)
 	if err != nil {
 		return err
@@ -87,8 +86,11 @@ func recoverShards(command *cobra.Command, flags *remoteFlags, file *config.File
 	formatPending := func() []byte { return fmt.Appendf(nil, "%s %x\n", file.Cluster.ID, file.Cluster.HashRecoveries()) }
 	pending, _ := os.ReadFile(pendingPath) // Without it, the shards only get another incarnation.
 	options.IsPending = bytes.Equal(pending, formatPending())
-	options.ConfirmCreation = func() error { return storage.IgnoreNotExist(os.Remove(pendingPath)) }
+	options.ConfirmCreation = func() error { return durable.RemoveFile(pendingPath) }
 	options.SaveRecovery = func(cluster *topology.Cluster) error {
+		if err := saveNumber(cluster.CountRecoveries()); err != nil {
+			return err
+		}
 		file.Cluster = cluster
 		if err := config.ReplaceFile(pendingPath, formatPending(), 0o644); err != nil {
 			return err

@@ -70,6 +70,8 @@ func (engine *Engine) readForBackup(leader *leader, request *protocol.RecoveryRe
 	reader.ReadUpdate(request.Log.GetEnd(), request.CompactedGeneration, inheritedChunkBytes, func(update *protocol.LogUpdate, err error) {
 		if report.Update, report.IsMismatch = update, offsite.IsMismatch(err); err != nil && !report.IsMismatch {
 			report.Problem = err.Error()
+		} else if err == nil {
+			update.ClusterVersion = engine.GetClusterVersion()
 		}
 		respond(response)
 	})

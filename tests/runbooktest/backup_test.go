@@ -33,7 +33,7 @@ func TestRestoreWholeCluster(t *testing.T) {
 	}
 	requireStep("escrowd cluster recover --site fra,iad,sin --from credentials", 1, "has not written it")
 	requireStep("escrowd cluster recover --site fra,iad,sin --timeout 1s || { copy_files && escrowd cluster recover --site fra,iad,sin; }", 1, "--from", "--accept-loss")
-	f.runBlock("Restore", "fra/0 1 true", "sin/2 1 true")
+	f.runBlock("Restore", "fra/0 17 true", "sin/2 17 true")
 	requireStep(": >calls.jsonl; escrowd cluster settle --calls calls.jsonl", 1, "is empty")
 	requireStep(`echo '{"op":"create","pool":"parking","limit":90}' >calls.jsonl; escrowd cluster settle --calls calls.jsonl`, 0, "settled every pool")
 	f.waitUntilHealthy()

@@ -11,6 +11,7 @@ import (
 //msgp:vartuple LogPosition CopyID CopySession StoredCopy HolderRecord LogUpdate FreedPools CopyMessage CopyStatus CopyReport
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
+//msgp:replace Version with:uint8
 //msgp:limit arrays:16777216
 
 // The messages of spec/off-site-copy.md.
@@ -71,6 +72,8 @@ type LogUpdate struct {
 	CommittedLength int64
 	// Freed is set only if the log up to End has the deletions of its pools.
 	Freed *FreedPools
+	// ClusterVersion is set only for a backup. Chunk has no later format.
+	ClusterVersion Version
 }
 
 // FreedPools names the pools whose records have become obsolete between two generations of compaction.

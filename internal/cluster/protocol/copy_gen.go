@@ -964,8 +964,8 @@ func (z LogPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogUpdate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Start.Length)
@@ -986,6 +986,7 @@ func (z *LogUpdate) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
 	return
 }
 
@@ -1125,6 +1126,18 @@ func (z *LogUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
+			z.ClusterVersion = Version(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1145,6 +1158,7 @@ func (z *LogUpdate) Msgsize() (s int) {
 	} else {
 		s += z.Freed.Msgsize()
 	}
+	s += msgp.Uint8Size
 	return
 }
 

@@ -20,6 +20,8 @@ type Storage struct {
 	Retention Retention
 	// SegmentSize is that of recordlog.Options, and also limits the journal.
 	SegmentSize int64
+	// IsBackup makes every sync a checkpoint, after which no damage can pass for a torn write. It also reserves no space for replicas.
+	IsBackup bool
 }
 
 // Copy is a prefix of a shard's record log. It only grows, and after a crash it ends with a whole batch.
@@ -72,6 +74,12 @@ func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
 		}
 		c.current.End = c.GetReceivedEnd()
 		c.durable = c.current
+		if s.IsBackup { // An earlier release may have written it.
+			if err := verifyJournalEnd(id, journal, c.current.End.Length); err != nil {
+				done(nil, errors.Join(err, c.Close()))
+				return
+			}
+		}
 		done(c, nil)
 	})
 }
@@ -164,7 +172,7 @@ func (c *Copy) startWrite() {
 	switch {
 	case c.err != nil, len(payload) == 0 && !c.needsCheckpoint:
 		finish(nil)
-	case c.needsCheckpoint || c.journalSize+int64(getFrameSize(len(payload))) > journalLimit:
+	case c.needsCheckpoint || c.storage.IsBackup || c.journalSize+int64(getFrameSize(len(payload))) > journalLimit:
 		c.writeCheckpoint(state, finish)
 	default:
 		c.writeFrame(payload, finish)
@@ -178,7 +186,12 @@ func (c *Copy) writeCheckpoint(state protocol.StoredCopy, done func(error)) {
 			done(err)
 			return
 		}
-		c.storage.Executor.Submit(func() error { return cmp.Or(writeState(c.storage.FS, state), checkSpace(c.storage.FS)) }, done)
+		c.storage.Executor.Submit(func() error {
+			if err := writeState(c.storage.FS, state); err != nil || c.storage.IsBackup {
+				return err
+			}
+			return checkSpace(c.storage.FS)
+		}, done)
 	})
 }
 

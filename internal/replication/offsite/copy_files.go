@@ -112,14 +112,23 @@ func getFrameSize(payloadSize int) int {
 // decodeJournal returns the chunks of the frames before the first damaged one.
 func decodeJournal(journal []byte) (chunks [][]byte) {
 	for {
-		payload, _ := cutSized(journal)
-		frameSize := getFrameSize(len(payload))
-		if len(payload) == 0 || frameSize > len(journal) || !storage.HasValidChecksum(journal[:sizeFieldBytes+len(payload)+storage.ChecksumSize]) {
+		frameChunks, frameSize := decodeFrame(journal)
+		if frameSize == 0 {
 			return chunks
 		}
-		for chunk, remainder := cutSized(payload); len(chunk) > 0; chunk, remainder = cutSized(remainder) {
-			chunks = append(chunks, chunk)
-		}
-		journal = journal[frameSize:]
+		chunks, journal = append(chunks, frameChunks...), journal[frameSize:]
 	}
+}
+
+// decodeFrame returns a frameSize of 0 unless journal starts with an intact frame.
+func decodeFrame(journal []byte) (chunks [][]byte, frameSize int) {
+	payload, _ := cutSized(journal)
+	frameSize = getFrameSize(len(payload))
+	if len(payload) == 0 || frameSize > len(journal) || !storage.HasValidChecksum(journal[:sizeFieldBytes+len(payload)+storage.ChecksumSize]) {
+		return nil, 0
+	}
+	for chunk, remainder := cutSized(payload); len(chunk) > 0; chunk, remainder = cutSized(remainder) {
+		chunks = append(chunks, chunk)
+	}
+	return chunks, frameSize
 }

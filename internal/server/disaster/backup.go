@@ -1,9 +1,8 @@
 package disaster
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
-	"os"
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -15,7 +14,7 @@ import (
 )
 
 const (
-	// backupFileName is an atomic file that holds the cluster's id.
+	// backupFileName is an atomic file that holds a backupIdentity.
 	backupFileName = "backup"
 	// nodeIdentityFileName exists in every data directory.
 	nodeIdentityFileName = "identity"
@@ -27,6 +26,7 @@ const (
 // Backup is a directory with a copy of each shard's record log. Its methods block.
 type Backup struct {
 	fs       disk.FS
+	identity *backupIdentity
 	executor disk.QueueExecutor
 	copies   map[protocol.CopyID]*offsite.Copy
 }
@@ -48,15 +48,11 @@ func CreateBackup(fs disk.FS, clusterID string) (*Backup, error) {
 
 // OpenBackup fails unless fs holds a backup of the cluster.
 func OpenBackup(fs disk.FS, clusterID string) (*Backup, error) {
-	switch storedID, err := storage.ReadAtomicFile(fs, backupFileName); {
-	case errors.Is(err, os.ErrNotExist):
-		return nil, fmt.Errorf("it has no file=%q, so `escrowd cluster backup` has not written it", backupFileName)
-	case err != nil:
+	identity := &backupIdentity{fs: fs, clusterID: clusterID}
+	if err := identity.loadFile(); err != nil {
 		return nil, err
-	case string(storedID) != clusterID:
-		return nil, fmt.Errorf("it is a backup of cluster=%q, but the configuration describes cluster=%q", storedID, clusterID)
 	}
-	return &Backup{fs: fs, copies: map[protocol.CopyID]*offsite.Copy{}}, nil
+	return (&Backup{identity: identity}).UseFS(fs), nil
 }
 
 // Close leaves the directory open.
@@ -69,7 +65,7 @@ func (b *Backup) Close() (err error) {
 
 func (b *Backup) openCopy(id protocol.CopyID) (_ *offsite.Copy, err error) {
 	if b.copies[id] == nil {
-		offsite.Storage{FS: b.fs, Executor: &b.executor, Retention: ledger.Retention{}}.OpenCopy(id, func(opened *offsite.Copy, openErr error) {
+		offsite.Storage{FS: b.fs, Executor: &b.executor, Retention: ledger.Retention{}, IsBackup: true}.OpenCopy(id, func(opened *offsite.Copy, openErr error) {
 			if err = openErr; err == nil {
 				b.copies[id] = opened
 			}
@@ -89,14 +85,48 @@ func (b *Backup) syncCopy(target *offsite.Copy) (err error) {
 	return err
 }
 
-// ListSources verifies the logs of shards, and returns them for RecoverOptions.
-func (b *Backup) ListSources(cluster *topology.Cluster, shards []topology.ShardID) (sources []Source, err error) {
+// UseFS returns a view of the backup that accesses its copies through fs.
+func (b *Backup) UseFS(fs disk.FS) *Backup {
+	return &Backup{fs: fs, identity: b.identity, copies: map[protocol.CopyID]*offsite.Copy{}}
+}
+
+// CheckConfiguration fails if cluster is too old to restore the backup.
+func (b *Backup) CheckConfiguration(cluster *topology.Cluster) error {
 	ids, err := offsite.ListCopyIDs(b.fs)
 	for _, id := range ids {
-		if !cluster.HasShard(id.Shard) || id.RecoveryNumber > cluster.GetRecoveryNumber(id.Shard) {
-			return nil, errors.New("it has a shard or a recovery that the configuration lacks; use the newest configuration, of which the backup has a copy")
+		if hasIncarnation(cluster, id) {
+			continue
 		}
-		if !slices.Contains(shards, id.Shard) {
+		// An empty copy may stem from a configuration that the cluster never had.
+		if isEmpty, err := offsite.IsEmpty(b.fs, id); !isEmpty {
+			return cmp.Or(err, errors.New("it has a shard or a recovery that the configuration lacks; use the newest configuration, of which the backup has a copy"))
+		}
+	}
+	return err
+}
+
+func hasIncarnation(cluster *topology.Cluster, id protocol.CopyID) bool {
+	return cluster.HasShard(id.Shard) && id.RecoveryNumber <= cluster.GetRecoveryNumber(id.Shard)
+}
+
+func (b *Backup) requireStateFiles(cluster *topology.Cluster, shards []topology.ShardID) error {
+	names, err := b.fs.List()
+	for _, shard := range shards {
+		for number := range cluster.GetRecoveryNumber(shard) + 1 {
+			err = cmp.Or(err, offsite.RequireStateFile(names, protocol.CopyID{Shard: shard, RecoveryNumber: number}))
+		}
+	}
+	return err
+}
+
+// ListSources verifies the logs of shards, and returns them for RecoverOptions.
+func (b *Backup) ListSources(cluster *topology.Cluster, shards []topology.ShardID) (sources []Source, err error) {
+	if err := cmp.Or(b.CheckConfiguration(cluster), b.requireStateFiles(cluster, shards)); err != nil {
+		return nil, err
+	}
+	ids, err := offsite.ListCopyIDs(b.fs)
+	for _, id := range ids {
+		if !slices.Contains(shards, id.Shard) || !hasIncarnation(cluster, id) {
 			continue
 		}
 		opened, err := b.openCopy(id)

@@ -19,6 +19,8 @@ type RecoverOptions struct {
 	IsForced bool
 	// Sources compete with the record logs on the nodes.
 	Sources []Source
+	// LastRestoreNumber is that of the last recovery from the backup of Sources, or 0.
+	LastRestoreNumber uint32
 	// AcceptsLoss is the consent that ErrConsentRequired asks for.
 	AcceptsLoss bool
 	// IsPending says that the last recovery was saved, and that ConfirmCreation has not followed. Only then can its
@@ -82,7 +84,7 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards []topology.Sh
 	}
 	// A pending recovery whose shards are not all created must not be followed by another without them.
 	retired = slices.DeleteFunc(slices.Clone(shards), func(shard topology.ShardID) bool { return !isPending(shard) && !slices.Contains(retired, shard) })
-	next, err := c.Cluster.AppendRecovery(retired, func(node topology.NodeID) bool { return c.nodes[node] != nil })
+	next, err := c.skipLostRecoveries(&options).AppendRecovery(retired, func(node topology.NodeID) bool { return c.nodes[node] != nil })
 	if err == nil {
 		c.Cluster, err = next, options.SaveRecovery(next)
 	}

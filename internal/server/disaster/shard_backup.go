@@ -20,7 +20,7 @@ var ErrBackupIncomplete = errors.New("the backup is incomplete")
 // no other. A recovery needs no consistent cut.
 type ShardBackup struct {
 	coordinator Coordinator
-	backup      Backup
+	backup      *Backup
 	// task keeps its failureCount, which selects the node that last responded.
 	task   task
 	target *offsite.Copy
@@ -30,7 +30,7 @@ type ShardBackup struct {
 
 // NewShardBackup reads through the nodes of the shard's own site. The caller must call Close.
 func (c *Coordinator) NewShardBackup(backup *Backup, shard topology.ShardID) *ShardBackup {
-	b := &ShardBackup{coordinator: *c, backup: Backup{fs: backup.fs, copies: map[protocol.CopyID]*offsite.Copy{}}}
+	b := &ShardBackup{coordinator: *c, backup: backup.UseFS(backup.fs)}
 	b.task, b.coordinator.nodes = task{shard: shard, handleReport: b.handleReport}, map[topology.NodeID]*protocol.RecoveryReport{}
 	for index, node := range c.Cluster.Sites[shard.GetSiteIndex()].Nodes {
 		if !node.IsRemoved() {
@@ -47,6 +47,9 @@ func (b *ShardBackup) Close() error { return b.backup.Close() }
 func (b *ShardBackup) RunPass() (addedBytes int64, err error) {
 	shard := b.task.shard
 	if b.target, err = b.backup.openCopy(protocol.CopyID{Shard: shard, RecoveryNumber: b.coordinator.Cluster.GetRecoveryNumber(shard)}); err != nil {
+		return 0, err
+	}
+	if err = b.backup.syncCopy(b.target); err != nil { // A new copy gets its state file before any record.
 		return 0, err
 	}
 	b.requiredLength, b.addedBytes = 0, 0
@@ -74,6 +77,9 @@ func (b *ShardBackup) handleReport(current *task, report *protocol.RecoveryRepor
 	update := report.Update
 	if update == nil {
 		return b.coordinator.makeError(current, "the backup has commits that the shard lacks, and stays unchanged; if a repeat says so too, see docs/runbook.md#diverged-copy")
+	}
+	if err := b.backup.identity.raiseVersion(update.ClusterVersion); err != nil {
+		return err
 	}
 	if err := b.target.ApplyUpdate(update); err != nil {
 		return err

@@ -15,14 +15,14 @@ const RecoveryPath = "/v1/cluster/recovery"
 const recoveryContentType = "application/vnd.msgpack"
 
 func (server *Server) handleRecoveryStep(exchange *Exchange) {
-	requests, responses := make([]protocol.Request, 1), make([]protocol.Response, 1)
-	if _, err := requests[0].UnmarshalMsg(exchange.getBody()); err != nil ||
-		requests[0].Operation != protocol.OperationRecoverShard && requests[0].Operation != protocol.OperationRecoverNode {
+	request, err := protocol.DecodeRecoveryStep(exchange.getBody())
+	if err != nil {
 		server.Reject(exchange, problemInvalidRequest, fmt.Sprintf("body is not a step of `escrowd cluster recover` or `escrowd cluster settle`: %v",
 			cmp.Or(exchange.parseBody().finish(), err)))
 		return
 	}
-	server.backend.Execute(requests, responses)
+	responses := make([]protocol.Response, 1)
+	server.backend.Execute([]protocol.Request{request}, responses)
 	output, _ := responses[0].MarshalMsg(exchange.output[:0]) // Fails only for types that a response does not contain.
 	exchange.writeOutput(http.StatusOK, output)
 	exchange.http.SetContentType(recoveryContentType)

@@ -1,0 +1,45 @@
+package offsite
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
+)
+
+// verifyJournalEnd fails if an intact frame has records after length, at which the replay of journal has ended. Only the last
+// frame can be torn, and the frames from before the checkpoint have no such records.
+func verifyJournalEnd(id protocol.CopyID, journal []byte, length int64) error {
+	for offset := 0; offset < len(journal); offset += disk.BlockSize {
+		chunks, _ := decodeFrame(journal[offset:])
+		for _, chunk := range chunks {
+			if chunkEnd, _, err := recordlog.GetChunkEnd(chunk); err == nil && chunkEnd > length {
+				return storage.NewCorruptionError(formatFileName(id, journalSuffix), "the log ends at length=%d, but the frame at fileOffset=%d has later records", length, offset)
+			}
+		}
+	}
+	return nil
+}
+
+// RequireStateFile fails if a copy of the shard has a record log, but has lost the state file that ListCopyIDs finds it by.
+func RequireStateFile(names []string, id protocol.CopyID) error {
+	stateName := formatFileName(id, stateSuffix)
+	if !slices.Contains(names, stateName) && slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, formatFileName(id, recordsSuffix)) }) {
+		return fmt.Errorf("file=%q is missing; use another copy of the backup, or remove files=%q to continue without them", stateName, formatFileName(id, ".*"))
+	}
+	return nil
+}
+
+// IsEmpty reports whether a copy has no records. It blocks.
+func IsEmpty(fs disk.FS, id protocol.CopyID) (bool, error) {
+	state, err := readState(fs, id)
+	if err != nil || state.End.Length > 0 {
+		return false, err
+	}
+	journal, err := storage.ReadFile(fs, formatFileName(id, journalSuffix))
+	return len(journal) == 0, err
+}

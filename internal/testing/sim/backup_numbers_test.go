@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/disaster"
+	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+)
+
+// The configuration may be the backup's, and the feed's positions and the ids of a lost incarnation have its number.
+func TestRestoreOfEveryNodeSkipsTheRecoveryNumbersThatMayBeLost(t *testing.T) {
+	t.Parallel()
+	for _, shardCounts := range [][]int{{3}, {3, 3}} {
+		for _, lastRestoreNumber := range []uint32{0, 17} {
+			scenario, fs := newScenario(t, Config{ShardCounts: shardCounts}, 1000), disk.NewMemoryFS()
+			scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeID(0), 7))
+			scenario.require(scenario.updateBackup(fs).SaveRestoreNumber(lastRestoreNumber) == nil, "the number was not saved")
+			scenario.Destroy(scenario.cluster.ListNodes()...)
+			scenario.startNodes(scenario.cluster.ListNodes())
+			options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
+			backup, err := disaster.OpenBackup(fs, scenario.cluster.ID)
+			scenario.require(err == nil, "open: %v", err)
+			scenario.require(backup.AddToOptions(scenario.cluster, &options) == nil, "the backup is unreadable")
+			scenario.restoreShards(options)
+			number := scenario.cluster.GetRecoveryNumber(0)
+			scenario.require(number == lastRestoreNumber+17, "recoveryNumber=%d, expected 17 above lastRestoreNumber=%d", number, lastRestoreNumber)
+			scenario.expectUnits(7, 0)
+			scenario.finish()
+		}
+	}
+}
+
+func TestBackupHasTheClusterVersionOfItsRecords(t *testing.T) {
+	t.Parallel()
+	scenario, fs := newScenario(t, Config{ShardCounts: []int{3}}, 1000), disk.NewMemoryFS()
+	scenario.updateBackup(fs)
+	content, err := storage.ReadAtomicFile(fs, "backup")
+	versionText := fmt.Sprint("cluster_version=", protocol.SupportedVersions.Max)
+	// The previous release refuses any content but the cluster's id.
+	scenario.require(err == nil && strings.Contains(string(content), versionText), "content=%q err=%v, expected %s", content, err, versionText)
+	laterText := fmt.Sprint("cluster_version=", protocol.SupportedVersions.Max+1)
+	scenario.require(storage.WriteAtomicFile(fs, "backup", []byte(strings.Replace(string(content), versionText, laterText, 1))) == nil, "the write failed")
+	for _, open := range []func(disk.FS, string) (*disaster.Backup, error){disaster.OpenBackup, disaster.CreateBackup} {
+		_, err = open(fs, scenario.cluster.ID)
+		scenario.require(err != nil && strings.Contains(err.Error(), laterText), "err=%v, expected a refusal of %s", err, laterText)
+	}
+}
