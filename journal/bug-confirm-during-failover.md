@@ -6,9 +6,11 @@
 
 **Cause.** The new leader expired overdue holds before the routers had resent their calls.
 
-**Fix.** For its first 750 ms, a leader expires no hold that an earlier leader may have granted. That covers the resend interval and a round trip between sites.
+**Fix.** For its first 750 ms, a leader expires no hold that an earlier leader may have granted. That covers the resend interval and a round trip between sites. The wait ends 1 s after `expires_at`, by when a router has given up a timely call.
 
-**Limit.** A confirm that gets `503` arrives anew with its repeat. No leader can know of it, so waiting for it would postpone every expiry without a bound.
+**Failed attempt.** Without that second bound, the promise check saw a confirm succeed that was first sent 2.1 s after `expires_at`.
+
+**Limit.** If the shard has no leader until 1 s after `expires_at`, the confirm usually gets `503`, and its repeat gets `409 expired`. No leader can tell that repeat from a late confirm.
 
 **Cost.** A hold that is due around a failover expires up to 750 ms after the new leader starts.
 

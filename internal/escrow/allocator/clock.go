@@ -45,7 +45,8 @@ func (leader *leader) getTimeToExpiry(record *ledger.Record) time.Duration {
 	byWallClock := time.Duration(record.GetExpiryMillis()-leader.now.WallMillis) * time.Millisecond
 	remaining := min(max(byShardTime, byWallClock), byShardTime+maxWallClockWait)
 	if leader.mayPredateTerm(record) {
-		return max(remaining, leader.termStartedAt+timing.ExpiryGracePeriod-leader.now.Monotonic)
+		// A router gives up on a silent shard after MaxFailoverTime, so a call that arrives later was not sent in time.
+		return max(remaining, min(leader.termStartedAt+timing.ExpiryGracePeriod-leader.now.Monotonic, byWallClock+timing.MaxFailoverTime))
 	}
 	return remaining
 }

@@ -41,21 +41,27 @@ func TestCompletionBehindAmendmentsIsJudgedByItsArrival(t *testing.T) {
 
 func TestNewLeaderWaitsForCompletionsBeforeItExpiresHolds(t *testing.T) {
 	for _, request := range holdCompletions {
-		for delay, expected := range map[time.Duration]protocol.Code{
-			timing.CallResendInterval + timing.SiteRoundTrip: protocol.CodeOK, timing.ExpiryGracePeriod: protocol.CodeExpired,
+		for _, test := range []struct {
+			delay      time.Duration
+			wallMillis int64
+			expected   protocol.Code
+		}{
+			{timing.CallResendInterval + timing.SiteRoundTrip, 1999, protocol.CodeOK},
+			{timing.ExpiryGracePeriod, 1999, protocol.CodeExpired},
+			{0, 2000, protocol.CodeExpired},
 		} {
 			shard := newSingleShard(t)
 			shard.createPools(10, testPool)
 			shard.expectCode(protocol.CodeOK, makeCart("order", 1000, testPool))
 			follower := shard.allocator.Config
 			follower.ShardClock.ObserveRows(shard.now.Monotonic, shard.rows)
-			shard.term, shard.now = shard.term+1, Time{Monotonic: shard.now.Monotonic + 1200*time.Millisecond, WallMillis: 1200}
+			shard.term, shard.now = shard.term+1, Time{Monotonic: shard.now.Monotonic + 1200*time.Millisecond, WallMillis: test.wallMillis}
 			var err error
 			if shard.allocator, err = New(shard.now, follower); err != nil {
 				t.Fatal(err)
 			}
-			shard.runIterations(int(delay.Milliseconds()))
-			shard.expectCode(expected, request)
+			shard.runIterations(int(test.delay.Milliseconds()))
+			shard.expectCode(test.expected, request)
 		}
 	}
 }
