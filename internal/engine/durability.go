@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,7 +14,8 @@ import (
 )
 
 // A remotely durable write is executed like any other. Its response then waits until the off-site copy has all that the
-// shard had committed by then, which also covers a replay.
+// shard had committed by then, which also covers a replay. It also waits until a remote witness has saved that commit,
+// so that the site cannot resume on older disks.
 
 const (
 	// remoteCallFlag is set in the id of such a call, so that the response to a late duplicate waits too.
@@ -36,6 +38,7 @@ type remoteResponse struct {
 	protocol.Response
 	caller    allocator.Caller
 	length    int64
+	index     uint64
 	expiresAt time.Duration
 }
 
@@ -60,7 +63,7 @@ func (engine *Engine) deferRemoteResponse(shard topology.ShardID, caller allocat
 		network{engine}.sendResponse(shard, caller, &protocol.Response{Code: protocol.CodeCopyUnreachable})
 		return true
 	}
-	deferred := remoteResponse{*response, caller, length, engine.now.Monotonic + timing.ShardCallTimeout}
+	deferred := remoteResponse{*response, caller, length, leader.leadership.GetAppliedIndex(), engine.now.Monotonic + timing.ShardCallTimeout}
 	if cart := response.Grant.Cart; cart != nil {
 		deferred.Grant.Cart = &protocol.Cart{Items: slices.Clone(cart.Items)}
 	}
@@ -75,9 +78,14 @@ func (engine *Engine) deferRemoteResponse(shard topology.ShardID, caller allocat
 }
 
 func (engine *Engine) releaseRemoteResponses(leader *leader) {
-	for calls := &leader.remoteCalls; len(calls.responses) > 0; {
+	calls := &leader.remoteCalls
+	if len(calls.responses) == 0 {
+		return
+	}
+	leader.leadership.RequireWitnessedIndex(calls.responses[len(calls.responses)-1].index)
+	for witnessedIndex := leader.leadership.GetWitnessedIndex(); len(calls.responses) > 0; {
 		oldest := &calls.responses[0]
-		if leader.copySender == nil || oldest.length > leader.copySender.GetAcknowledgedLength() {
+		if leader.copySender == nil || oldest.length > leader.copySender.GetAcknowledgedLength() || oldest.index > witnessedIndex {
 			if engine.now.Monotonic < oldest.expiresAt {
 				return
 			}
@@ -93,5 +101,15 @@ func (engine *Engine) releaseRemoteResponses(leader *leader) {
 func (engine *Engine) redirectRemoteCalls(leader *leader) {
 	for _, deferred := range leader.remoteCalls.responses {
 		network{engine}.sendResponse(leader.leadership.GetShard(), deferred.caller, nil)
+	}
+}
+
+// haltOnDivergedCopy stops a shard that lacks a commit of its off-site copy. A deposed leader cannot commit the halt.
+func (engine *Engine) haltOnDivergedCopy(leader *leader) {
+	if leader.copySender == nil || !leader.IsServing() {
+		return
+	}
+	if holder, found := leader.copySender.FindContradictingHolder(); found {
+		leader.Halt(engine.now, fmt.Sprintf("the off-site copy on node=%s has commits that this shard lacks", engine.config.Cluster.FormatNode(holder)))
 	}
 }

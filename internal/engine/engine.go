@@ -238,6 +238,7 @@ func (engine *Engine) advanceLeaders() error {
 		}
 	}
 	for _, leader := range engine.leaders {
+		engine.haltOnDivergedCopy(leader)
 		if err := leader.Advance(engine.now); err != nil {
 			return err
 		}

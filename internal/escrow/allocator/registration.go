@@ -167,6 +167,12 @@ func (registration *registration) getHaltReason() string {
 	return cmp.Or(registration.ledger.GetIdentity().HaltReason, registration.conflict)
 }
 
+// Halt stops the shard for good, on evidence from outside the allocator that it has lost commits. Advance must follow.
+func (allocator *Allocator) Halt(now Time, reason string) {
+	allocator.setTime(now)
+	allocator.haltShard(reason)
+}
+
 // haltShard stops the shard for good. Its rights stay unsold, which is the only safe outcome.
 func (registration *registration) haltShard(reason string) {
 	identity := registration.ledger.GetIdentity()

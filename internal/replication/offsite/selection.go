@@ -30,6 +30,8 @@ type selection struct {
 	// candidates got the last round's query, and are in order of preference within a site. offers are in order of arrival.
 	candidates []topology.NodeID
 	offers     []offer
+	// contradictingPeer, unless nil, has a copy whose end the log itself refutes. A rejected chunk may have other causes.
+	contradictingPeer *peer
 }
 
 type offer struct {
@@ -164,7 +166,9 @@ func (s *Sender) receiveInventory(sender *peer, copies []protocol.StoredCopy) {
 
 // checkPrefix reports whether this leader can continue a copy that ends at end, and records a divergence.
 func (s *Sender) checkPrefix(holder *peer, end protocol.LogPosition) bool {
-	if s.mayHavePrefix(end) && (holder.unusableEnd == nil || *holder.unusableEnd != end) {
+	if !s.mayHavePrefix(end) {
+		s.contradictingPeer = holder
+	} else if holder.unusableEnd == nil || *holder.unusableEnd != end {
 		holder.mismatchCount = 0
 		return true
 	}

@@ -28,9 +28,16 @@ const (
 	compactionInterval = 10 * time.Second
 )
 
+// LeaderLog is the Log of a Sender. shard.Leadership implements it.
+type LeaderLog interface {
+	Log
+	ReportToHolder(holder topology.NodeID)
+}
+
 // Sender keeps the off-site copy of a shard current during one leadership.
 type Sender struct {
 	config *Config
+	log    LeaderLog
 	reader Reader
 	id     protocol.CopyID
 	now    time.Duration
@@ -66,9 +73,9 @@ type session struct {
 }
 
 // NewSender returns the sender of the leader with the given term. The first Advance starts it.
-func NewSender(config *Config, id protocol.CopyID, term uint64, log Log) *Sender {
+func NewSender(config *Config, id protocol.CopyID, term uint64, log LeaderLog) *Sender {
 	return &Sender{
-		config: config, reader: Reader{log, config.Retention, config.Executor}, id: id,
+		config: config, log: log, reader: Reader{log, config.Retention, config.Executor}, id: id,
 		sessionID: protocol.CopySession{Term: term}, holderTimeout: minHolderTimeout,
 	}
 }
@@ -98,6 +105,14 @@ func (s *Sender) GetStatus() *protocol.CopyStatus {
 		}
 	}
 	return status
+}
+
+// FindContradictingHolder returns a node whose copy has commits that the log lacks. They are lost unless this leader has a successor.
+func (s *Sender) FindContradictingHolder() (holder topology.NodeID, found bool) {
+	if s.contradictingPeer == nil {
+		return 0, false
+	}
+	return s.contradictingPeer.node, true
 }
 
 // Advance does the work that is due.
@@ -191,6 +206,9 @@ func (s *Sender) readUpdate() {
 				current.sendAt = s.now + catchUpInterval*time.Duration(len(update.Chunk))/maxChunkBytes
 			} else {
 				current.compactedGeneration = skipFreedPools
+			}
+			if len(update.Chunk) > 0 {
+				s.log.ReportToHolder(current.holder)
 			}
 			s.sendUpdate(update)
 		}

@@ -39,6 +39,8 @@ type Leadership struct {
 	// isPaced is set while a batch waits for the next paced flush.
 	isPaced   bool
 	isCopying bool
+
+	urgentReport urgentReport
 }
 
 func (r *replica) beginLeadership() {

@@ -16,6 +16,8 @@ type witness struct {
 	// writtenOffset is the sharedLog offset after the last write of a record, and outdatedOffset after markRecordsOutdated.
 	writtenOffset, outdatedOffset int
 
+	acceptedReports map[topology.ShardID]acceptedReport
+
 	responses  []deferredWitnessResponse
 	watermarks []deferredWitnessWatermark
 
@@ -125,7 +127,8 @@ func (m *ReplicaManager) serveWitnessRequest(from topology.NodeID, shard topolog
 	if failpoint.IsEnabled("unchecked_record_replaced") {
 		isChecked = true
 	}
-	if isReport && isChecked {
+	if isReport && (isChecked || m.continuesRecord(shard, known, request)) {
+		m.recordAcceptedReport(shard, request)
 		m.saveEvidence(shard, request.Evidence)
 		m.deferWitnessWatermark(shard)
 		known = request.Evidence

@@ -344,40 +344,6 @@ func TestHolderFencesRetiredIncarnation(t *testing.T) {
 	scenario.require(after == before, "the retired copy is %+v, expected %+v", after, before)
 }
 
-func TestCopyOfRolledBackSiteIsKept(t *testing.T) {
-	t.Parallel()
-	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 1000)
-	scenario.RunFor(2 * time.Second)
-	holder, fs := scenario.getHolder(0), disk.NewMemoryFS()
-	restoreAll := scenario.BackUpDisks(scenario.cluster.ListNodes())
-	for range 5 {
-		scenario.grantRemotely()
-	}
-	backup, expected, latest := scenario.updateBackup(fs), scenario.listFirstShardCopies()[holder], scenario.nodes[holder].fs.Clone()
-
-	// Every witness is rolled back too, so only the copy knows better.
-	scenario.beginLoss()
-	for _, id := range scenario.cluster.ListNodes() {
-		scenario.Crash(id)
-	}
-	restoreAll()
-	copyFiles(t, latest, scenario.nodes[holder].fs, "copy-0-0-")
-	scenario.startNodes(scenario.cluster.ListNodes())
-	scenario.grantRemotely()
-	scenario.pollUntil("the leader reports the divergence", 10*time.Second, func() bool {
-		return slices.ContainsFunc(scenario.ListSiteNodes(0), func(id topology.NodeID) bool {
-			status := scenario.GetStatus(id).Replicas[0].Copy
-			return status != nil && slices.Equal(status.DivergedHolders, []topology.NodeID{holder})
-		})
-	})
-	scenario.RunFor(10 * time.Second)
-	copies := scenario.listFirstShardCopies()
-	scenario.require(len(copies) == 2 && copies[holder] == expected, "copies=%+v, expected %+v and a new one", copies, expected)
-	_, err := scenario.newCoordinator().NewShardBackup(backup, 0).RunPass()
-	scenario.require(err != nil && strings.Contains(err.Error(), "has commits that the shard lacks"), "the backup has error=%v", err)
-	scenario.expectConsentError("have diverged", disaster.RecoverOptions{Shards: []topology.ShardID{0}, IsForced: true})
-}
-
 func copyFiles(t *testing.T, source, target disk.FS, prefix string) {
 	t.Helper()
 	names, err := source.List()

@@ -83,6 +83,7 @@ func TestRevertedMoveWithoutAReachableWitnessEqualsARestart(t *testing.T) {
 			scenario.RunFor(2 * time.Second)
 			stopNode(scenario)
 			scenario.Partition(initialVoters)
+			scenario.RunFor(scenario.config.MaxRoundTrip) // A witness's response from before the cut would still reach node 0.
 			for _, id := range initialVoters[:2] {
 				states = append(states, readFiles(t, scenario.nodes[id].fs), fmt.Sprint(scenario.nodes[id].watermarks))
 			}
