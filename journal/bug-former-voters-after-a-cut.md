@@ -10,12 +10,11 @@
 
 **Cost.** If two drained voters restart together before their replacement, while half of the site's other nodes are down, the shard waits for those or a vouch. The simulator's oracle permits that stall.
 
-**Test.** `TestDrainedVotersOnRestoredVolumesWaitForTheirSuccessors` fails under `drained_voters_skip_local_witnesses`.
+**Test.** `TestDrainedVotersOnRestoredVolumesWaitForTheirSuccessors`.
 
-**Open.** Voters that were replaced because they were down leave no trace in the configuration (`TestAssumptionFormerVotersOnRestoredVolumesAfterACut`).
+**The same without a drain.** Voters that were replaced because they were down leave no trace in the configuration. A model showed that on real processes: 91 of 90 units were sold while the two spares were down.
+It had been filed as undetectable, since a power loss with dead spares looks the same. Voters without proof now [wait for every undrained witness](bug-restored-witnesses-outvote-an-intact-one.md),
+and for the site's added nodes, which are the first replacements and in a site of eight or more are no witnesses. A majority of the local witnesses, as first proposed, can be restored with the voters.
+The cost is that a power loss waits for a dead spare until it is drained. `TestRestoredFormerVotersWaitForTheirReplacements` fails under `unresponsive_spare_skipped`.
 
-| Correct execution | Faulty execution |
-| --- | --- |
-| The site is cut off and loses power. Its voters start on intact disks, and its spares stay down | During the cut the spares replace two voters and sell. The former voters start on earlier volumes, and the spares stay down |
-
-Every running node sees the same. Waiting for the spares would make each power loss with dead spares need an operator.
+The first fix still matters for former machines that have their watermarks, so its failpoint now has `TestDrainedVotersOnFormerMachinesWaitForTheirSuccessors`.

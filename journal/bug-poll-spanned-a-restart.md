@@ -18,4 +18,4 @@
 The model's other loss let a witness that had lost its record count. The code counts none without a record, and former voters on empty disks are no quorum, so that
 variant describes a *restored* witness, and is named so now. One gap remains: during a cut, only local witnesses save a replacement, and a poll requires only remote ones.
 Limiting a cut to one replacement would close it, but a new leader cannot know what the remote witnesses have saved, so it would replace no dead voter during a cut.
-The gap needs two restored volumes, which [lose the sales of a cut](bug-undetectable-losses.md) without any replacement. `TestAssumptionFormerVotersOnRestoredVolumesAfterACut` shows it.
+The gap needs two restored volumes, which [lose the sales of a cut](bug-undetectable-losses.md) without any replacement. Former voters now [wait for their replacements](bug-former-voters-after-a-cut.md).

@@ -6,7 +6,6 @@ The first must keep selling. Each has an expected failure in `internal/testing/s
 | Case | Correct execution | Faulty execution |
 | --- | --- | --- |
 | Restored volumes | The site is cut off, sells nothing, and loses power | It is cut off, sells, and its volumes are rolled back. With healthy links, the cut is the second before the next report |
-| [Restored witnesses](bug-restored-witnesses-caught-up.md) whose own shards show nothing | The site and its witnesses lose power | They run on, the site sells, and all their volumes are rolled back |
 | A restored volume beside an empty disk, which random fault sequences found | Voter 2 is cut off, nothing sells, 0 reboots, and 1 loses its disk | 0 and 1 sell first, and the volume of 0 is rolled back |
 | A reverted move without witnesses: three nodes in all, or `replicas = 1` during a cut | The processes restart, or the machines reboot | The nodes move [all at once](bug-former-machines-without-witnesses.md), sell on other machines, and return to the first ones |
 | A [reverted move after a vouch](bug-reverted-move-after-a-vouch.md), while no witness that saw it responds | Voter 1 is down, 2 fails, and the processes of 0 and 1 start | Before 2 fails, 0 moves, gets a vouch, and sells with 2. It returns to its first machine, which has not rebooted |
@@ -18,7 +17,7 @@ The first must keep selling. Each has an expected failure in `internal/testing/s
 
 | Idea | Why not |
 | --- | --- |
-| Every power loss waits for a vouch | A site on intact disks must resume without an operator |
+| [Every power loss waits for a vouch](bug-restored-witnesses-outvote-an-intact-one.md) | A site on intact disks must resume without an operator |
 | Each commit waits for a remote witness | A cut-off site must keep selling |
 | An idle leader commits every few seconds | It exposes only copies that precede the cut by that long, and no idle cluster would stop writing |
 | Refusing a vouch on another machine | A disk that was taken from a dead machine would have no remedy beside a stopped voter. |
@@ -27,6 +26,6 @@ The first must keep selling. Each has an expected failure in `internal/testing/s
 | A vouch freezes the shard's units until the operator enters the true count | It avoids the oversell but not the loss, and is a new procedure |
 | Shipping record logs to another site | A new feature, which still loses the last outcomes |
 
-**Tests**, in the order of the cases: `TestAssumptionVolumeRestoreAfterACut`, `TestAssumptionVolumeRestoreOfIdleWitnesses`, `TestAssumptionVolumeRestoreBesideAWipedAndALaggingVoter`,
+**Tests**, in the order of the cases: `TestAssumptionVolumeRestoreAfterACut`, `TestAssumptionVolumeRestoreBesideAWipedAndALaggingVoter`,
 `TestAssumptionRevertedMoveOfASiteWithoutWitnesses`, `TestAssumptionRevertedMoveAfterAVouch`, `TestAssumptionMemorySnapshotBesideALaggingVoter`,
 `TestKnownBugVouchAfterTwoDeadMachines` and `TestKnownBugDestroyedSiteLosesItsOutcomes`.

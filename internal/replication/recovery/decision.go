@@ -64,7 +64,7 @@ func (s *State) isPollComplete() bool {
 	if failpoint.IsEnabled("empty_voter_counted") {
 		hasLogQuorum = true
 	}
-	return haveAllResponded && hasLogQuorum && !s.HasRival && s.hasWitnessQuorum() && s.awaitEvidence()
+	return haveAllResponded && hasLogQuorum && !s.HasRival && s.hasWitnessQuorum() && len(s.listMissingWitnesses()) == 0 && s.awaitEvidence()
 }
 
 // areProofsConfirmed reports whether somebody could have contradicted the watermarks, which are stale on machines that

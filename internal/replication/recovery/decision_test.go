@@ -63,7 +63,7 @@ func newTestReplica(disks voters, witnesses string, committedIndex uint64) *test
 	}
 	for index, id := range r.Witnesses.Remote {
 		if witnesses[index] != '-' {
-			r.WitnessHasRecord[id] = witnesses[index] == 'r'
+			r.WitnessHasRecord[id], r.WitnessRecords[id] = witnesses[index] == 'r', Evidence{}
 		}
 	}
 	return r
@@ -96,12 +96,16 @@ func TestDecide(t *testing.T) {
 }
 
 func TestTimeoutEndsOnlyTheWaitForAnOptionalWitness(t *testing.T) {
-	for witnesses, expected := range map[string]Outcome{"rr-": OutcomeComplete, "r--": OutcomeCheckForLoss} {
-		r := newTestReplica(voters{rebooted, rebooted, rebooted}, witnesses, 5)
+	for _, test := range []struct {
+		disk      *PollResponse
+		witnesses string
+		expected  Outcome
+	}{{proven, "rr-", OutcomeComplete}, {proven, "r--", OutcomeCheckForLoss}, {rebooted, "rr-", OutcomeCheckForLoss}} {
+		r := newTestReplica(voters{test.disk, test.disk, test.disk}, test.witnesses, 5)
 		before := r.Decide()
 		r.clock += WitnessTimeout
-		if after := r.Decide(); before != OutcomeCheckForLoss || after != expected {
-			t.Errorf("witnesses=%s: outcomes=%d and %d, expected %d and %d", witnesses, before, after, OutcomeCheckForLoss, expected)
+		if after := r.Decide(); before != OutcomeCheckForLoss || after != test.expected {
+			t.Errorf("isProven=%t witnesses=%s: outcomes=%d and %d, expected %d and %d", test.disk.IsProven, test.witnesses, before, after, OutcomeCheckForLoss, test.expected)
 		}
 	}
 }

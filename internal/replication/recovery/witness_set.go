@@ -24,7 +24,7 @@ type WitnessSet struct {
 	// Remote has equally many nodes of each other site.
 	Local, Remote []topology.NodeID
 	// Substitutes may have been voters, or witnesses in another configuration. They can know the latest commit, so a poll
-	// asks them, but they count for no quorum and get no reports.
+	// asks them, but they count for no read quorum and get no reports.
 	Substitutes []topology.NodeID
 	// Late is the exception: those of the Substitutes in added sites, which get reports because Remote is empty.
 	Late []topology.NodeID
@@ -52,9 +52,12 @@ func SelectLocalWitnesses(cluster *topology.Cluster, shard topology.ShardID) []t
 func SelectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self topology.NodeID) (selected WitnessSet) {
 	selected.Late = selectLateWitnesses(cluster, shard)
 	selected.Substitutes = slices.Clone(selected.Late)
-	cluster = limitToWitnessSites(cluster, shard)
+	siteCount := len(limitToWitnessSites(cluster, shard).Sites)
+	if len(selected.Late) > 0 {
+		siteCount = selected.Late[len(selected.Late)-1].GetSiteIndex() + 1
+	}
 	selected.Local = slices.DeleteFunc(SelectLocalWitnesses(cluster, shard), func(id topology.NodeID) bool { return id == self })
-	for siteIndex := range cluster.Sites {
+	for siteIndex := range siteCount {
 		if siteIndex != shard.GetSiteIndex() {
 			selected.Remote = append(selected.Remote, SelectRemoteWitnesses(cluster, shard, siteIndex)...)
 		}
@@ -67,7 +70,7 @@ func SelectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 			if isInitial && !node.Drained {
 				initialCount++
 			}
-			if id != self && !node.IsRemoved() && !slices.Contains(selected.ListAll(), id) {
+			if id != self && !node.IsRemoved() && !slices.Contains(selected.ListAll(), id) && !slices.Contains(selected.Late, id) {
 				selected.Substitutes = append(selected.Substitutes, id)
 			}
 		}

@@ -18,7 +18,7 @@ func TestFormat1SitesOpenWhole(t *testing.T) {
 	archive := openFormat1Archive(t)
 	for name, layout := range map[string]struct{ drained, stopped []int }{
 		"moved":             {drained: []int{0, 1, 2}, stopped: []int{0, 1, 2}},
-		"two-voters":        {stopped: []int{2}},
+		"two-voters":        {drained: []int{2}, stopped: []int{2}},
 		"four-voters":       {drained: []int{2}},
 		"pending-promotion": {drained: []int{2}},
 	} {

@@ -152,6 +152,7 @@ func TestFullDiskAtAnyStepOfAConversionLosesNothing(t *testing.T) {
 			node := s.nodes[0]
 			node.requireNoError(s.loadArchive(archive, "two-voters"))
 			node.fs = node.fs.Clone() // Makes the files durable.
+			s.setDrained(2, true)
 			for _, index := range []int{1, 3, 4, 5} {
 				s.nodes[index].start()
 			}

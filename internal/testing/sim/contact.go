@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -103,8 +104,19 @@ func (simulator *Simulator) listFirstUndrainedNodes(siteIndex int, id topology.S
 	return nodes[:min(len(nodes), maxCount)]
 }
 
+// listLocalWitnesses takes the first node of each host before any second one.
 func (simulator *Simulator) listLocalWitnesses(id topology.ShardID, excludedNodes []topology.NodeID) []topology.NodeID {
-	nodes := simulator.listFirstUndrainedNodes(id.GetSiteIndex(), id, maxFullyInformedSiteSize)
+	nodes := simulator.listFirstUndrainedNodes(id.GetSiteIndex(), id, math.MaxInt)
+	if len(nodes) > maxFullyInformedSiteSize {
+		hostCounts, hostRanks := map[string]int{}, map[topology.NodeID]int{}
+		for _, node := range nodes {
+			host := simulator.cluster.GetNode(node).Host
+			hostRanks[node] = hostCounts[host]
+			hostCounts[host]++
+		}
+		slices.SortStableFunc(nodes, func(left, right topology.NodeID) int { return hostRanks[left] - hostRanks[right] })
+		nodes = nodes[:maxFullyInformedSiteSize]
+	}
 	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return slices.Contains(excludedNodes, node) })
 }
 

@@ -14,7 +14,7 @@ import (
 const conflictText = "halted: another history of this shard has decided requests"
 
 // startFork restores site 0 from copies that lack the effects of writeLostEntries. Site 1 has missed those, and
-// confirms the copies while site 2 is cut off. That is the one loss that the fault model permits.
+// an operator vouches for the copies while site 2 is cut off.
 func (scenario *scenario) startFork(writeLostEntries func()) (heal, restoreLatest func()) {
 	scenario.RunFor(3 * time.Second)
 	restoreOld, heal := scenario.BackUpDisks(initialVoters), scenario.Partition(scenario.ListSiteNodes(1))
@@ -25,6 +25,8 @@ func (scenario *scenario) startFork(writeLostEntries func()) (heal, restoreLates
 	heal = scenario.Partition(scenario.ListSiteNodes(2))
 	restoreOld()
 	scenario.startNodes(initialVoters)
+	scenario.RunFor(time.Second)
+	scenario.vouchForSite(0)
 	scenario.WaitUntil("the fork has a leader", 3*time.Second, func() bool { return scenario.hasLeadership(0) })
 	return heal, restoreLatest
 }

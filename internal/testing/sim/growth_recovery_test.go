@@ -103,8 +103,7 @@ func TestAddedSiteRevealsARestoreOfTheFirstSite(t *testing.T) {
 	scenario.requireNoLoss(0, grant)
 	scenario.expectStoppedShard(0, "halted")
 	restoreLatest()
-	scenario.Partition(initialVoters)
 	scenario.startNodes(initialVoters)
-	scenario.WaitForCommits("the latest disks are back, and need no response from the added site", 0)
+	scenario.WaitForCommits("the latest disks are back", 0)
 	scenario.requireNoLoss(0, grant)
 }

@@ -37,14 +37,23 @@ func restoreTwoSites(t *testing.T, shardCounts ...int) *twoRestoredSites {
 	return sites
 }
 
-// haltWitnesses starts site 1, and cuts site 2 off once that has halted it.
+// haltWitnesses starts site 1, and wipes site 2 once that has halted it.
 func (sites *twoRestoredSites) haltWitnesses() {
 	sites.startNodes(sites.witnesses)
 	sites.RunFor(3 * time.Second)
 	for _, id := range sites.witnesses {
 		sites.requireHalt(id, topology.MakeShardID(1, 0))
 	}
-	sites.Partition(sites.ListSiteNodes(2))
+	sites.wipeNodes(sites.ListSiteNodes(2)...)
+}
+
+// wipeNodes reboots nodes on empty disks. They then respond to polls, but have no evidence.
+func (scenario *scenario) wipeNodes(nodes ...topology.NodeID) {
+	for _, id := range nodes {
+		scenario.Crash(id)
+		scenario.WipeDisk(id)
+	}
+	scenario.startNodes(nodes)
 }
 
 // vouchForSite ignores the refusals of the replicas that are not waiting.
@@ -102,7 +111,7 @@ func TestQuorumThatLacksACommitConfirmsNoOtherSite(t *testing.T) {
 	sites := restoreTwoSites(t, 3, 3, 3)
 	sites.startNodes(sites.witnesses[:2])
 	sites.RunFor(2 * time.Second)
-	sites.Partition(sites.ListSiteNodes(2))
+	sites.wipeNodes(sites.ListSiteNodes(2)...)
 	sites.startNodes(initialVoters)
 	sites.requireNoLoss(0, sites.grant)
 }
@@ -113,12 +122,14 @@ func TestHaltWithdrawsAConfirmation(t *testing.T) {
 	sites := restoreTwoSites(t, 3, 3, 3)
 	sites.startNodes(sites.witnesses[2:])
 	sites.RunFor(2 * time.Second)
-	sites.Partition(sites.ListSiteNodes(2))
+	reconnect := sites.Partition(sites.ListSiteNodes(2))
 	heal := sites.Partition(sites.witnesses[2:])
 	sites.startNodes(slices.Concat(initialVoters[:2], sites.witnesses))
 	sites.RunFor(2 * time.Second)
 	heal()
 	sites.RunFor(2 * time.Second)
+	sites.wipeNodes(sites.ListSiteNodes(2)...)
+	reconnect()
 	sites.startNodes(initialVoters)
 	sites.requireNoLoss(0, sites.grant)
 }
@@ -131,13 +142,13 @@ func TestRestoredWitnessesConfirmNothingAfterTheyHaveCaughtUp(t *testing.T) {
 	sites.startNodes(sites.witnesses)
 	sites.RunFor(3 * time.Second)
 	sites.Crash(sites.witnesses[2])
-	sites.Partition(sites.ListSiteNodes(2))
+	sites.wipeNodes(sites.ListSiteNodes(2)...)
 	sites.startNodes(initialVoters)
 	sites.requireNoLoss(0, sites.grant)
 }
 
 // restoreWitnessesOneAtATime powers site 0 off after a grant. Only the leaders of site 1 know of the entries that its two
-// restored nodes have lost, and its third node then fails.
+// restored nodes have lost, and its third node then loses its disk.
 func restoreWitnessesOneAtATime(t *testing.T) (scenario *scenario, restoreVoters func(), grant *Call) {
 	scenario = newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 900)
 	scenario.RunFor(3 * time.Second)
@@ -155,7 +166,7 @@ func restoreWitnessesOneAtATime(t *testing.T) (scenario *scenario, restoreVoters
 		scenario.Start(witnesses[index])
 		scenario.RunFor(3 * time.Second)
 	}
-	scenario.Crash(witnesses[2])
+	scenario.wipeNodes(witnesses[2])
 	return scenario, restoreVoters, grant
 }
 
@@ -177,19 +188,6 @@ func TestIntactVotersBesideRestoredWitnessesNeedAVouch(t *testing.T) {
 		scenario.hasLeadership(0), scenario.canConfirmDisks(0))
 	scenario.vouchForSite(0)
 	scenario.WaitForCommits("an operator has vouched", 0)
-}
-
-// Site 1 commits nothing after its snapshots, so its nodes are as after a power loss at that time.
-func TestAssumptionVolumeRestoreOfIdleWitnesses(t *testing.T) {
-	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
-		nodes := scenario.GetCluster().ListNodes()[:5]
-		restoreOld, grant := scenario.BackUpDisks(nodes), scenario.grantAtShard(0, 5)
-		scenario.RunFor(witnessDelay)
-		scenario.stopAndBackUp((*Simulator).Crash, scenario.GetCluster().ListNodes())
-		restoreOld()
-		scenario.startNodes(nodes)
-		scenario.requireNoLoss(0, grant)
-	})
 }
 
 // The start saves the marks at once, and the outdated records only with the WAL's first flush.

@@ -122,7 +122,7 @@ func TestUndrainEndsTheStallAfterLocalWitnessesWereDrained(t *testing.T) {
 }
 
 func (scenario *scenario) drainLocalWitnessesDuringOutage() {
-	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+	scenario.stopAndBackUp((*Simulator).Kill, initialVoters)
 	scenario.Drain(3)
 	scenario.Drain(4)
 	scenario.Kill(5)

@@ -8,14 +8,17 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// expectRecoveryWithout cuts the power of site 0, and starts all of its nodes but the last downCount.
+// expectRecoveryWithout cuts the power of site 0, starts all of its nodes but the last downCount, and drains those.
 func (scenario *scenario) expectRecoveryWithout(downCount int) {
 	nodes := scenario.ListSiteNodes(0)
 	for _, id := range nodes {
 		scenario.Crash(id)
 	}
+	for _, id := range nodes[len(nodes)-downCount:] {
+		scenario.Drain(id)
+	}
 	scenario.startNodes(nodes[:len(nodes)-downCount])
-	scenario.WaitForCommits("every voter runs", scenario.listSiteShards(0)...)
+	scenario.WaitForCommits("every undrained node runs", scenario.listSiteShards(0)...)
 }
 
 func TestSiteRecoversFromAPowerLossWithoutItsSpares(t *testing.T) {

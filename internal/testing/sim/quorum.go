@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -86,7 +87,46 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 	}
 	areProofsConfirmed := simulator.countNodes(voters, hasRecovered) > 0 || simulator.cluster.ReplicaCount == 1 || simulator.canConfirmDisks(id)
 	return simulator.hasMajority(id, (*node).isProven) && areProofsConfirmed ||
-		areAllAvailable && simulator.hasMajority(id, (*node).hasLog) && simulator.canConfirmDisks(id)
+		areAllAvailable && simulator.hasMajority(id, (*node).hasLog) && simulator.canConfirmDisks(id) && simulator.canReachRequiredWitnesses(id, voters[0])
+}
+
+// canReachRequiredWitnesses reports whether the voter reaches the shard's witnesses, the undrained nodes that were added to
+// its site, and all but two of the nodes that a drain would make witnesses in other sites.
+func (simulator *Simulator) canReachRequiredWitnesses(id topology.ShardID, voter topology.NodeID) bool {
+	const polledFounderCount, maxUnreachableSubstitutes = 8, 2
+	isUnreachable := func(node *node) bool { return !node.isReachableFrom(voter) }
+	required, lastSiteIndex := simulator.listLocalWitnesses(id, nil), 0
+	for _, witness := range simulator.listRemoteWitnesses(id) {
+		required, lastSiteIndex = append(required, witness), witness.GetSiteIndex()
+	}
+	var substitutes []topology.NodeID
+	for siteIndex := range max(lastSiteIndex, id.GetSiteIndex()) + 1 {
+		for rank, node := range simulator.listFirstUndrainedNodes(siteIndex, id, math.MaxInt) {
+			switch isAdded := node.GetIndex() >= simulator.cluster.Sites[siteIndex].GetInitialShardCount(); {
+			case siteIndex != id.GetSiteIndex() && (isAdded || rank < polledFounderCount):
+				substitutes = append(substitutes, node)
+			case isAdded:
+				required = append(required, node)
+			}
+		}
+	}
+	return simulator.countNodes(required, isUnreachable) == 0 && simulator.countNodes(substitutes, isUnreachable) <= maxUnreachableSubstitutes
+}
+
+// listRemoteWitnesses returns the nodes of other sites to which docs/replication.md says that a shard reports.
+func (simulator *Simulator) listRemoteWitnesses(id topology.ShardID) (witnesses []topology.NodeID) {
+	const minWitnessCount = 3
+	siteCount := len(simulator.cluster.LimitToMapVersion(simulator.cluster.GetShardMapVersion(id)).Sites)
+	for siteIndex := range simulator.cluster.Sites {
+		switch {
+		case siteIndex == id.GetSiteIndex():
+		case siteCount == 1:
+			witnesses = append(witnesses, simulator.listFirstUndrainedNodes(siteIndex, id, minWitnessCount-len(witnesses))...)
+		case siteIndex < siteCount:
+			witnesses = append(witnesses, simulator.listFirstUndrainedNodes(siteIndex, id, (minWitnessCount+siteCount-2)/(siteCount-1))...)
+		}
+	}
+	return witnesses
 }
 
 // canConfirmDisks reports whether voters without proof can reach enough nodes that have been in contact with their

@@ -27,13 +27,13 @@ func TestRevertedMoveOfWitnessesPermitsNoStall(t *testing.T) {
 	scenario.WaitForCommits("no witness is behind its watermark", 0)
 }
 
-// Only a majority of drained voters waits for the site's other nodes.
+// After process restarts, only a majority of drained voters waits for the site's other nodes.
 func TestOneDrainedVoterDoesNotWaitForStoppedSpares(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
 	scenario.AddSpare(0)
 	scenario.runHashedGrantsAtInterval(100*time.Millisecond, 3*time.Second)
-	scenario.stopAndBackUp((*Simulator).Crash, scenario.ListSiteNodes(0))
+	scenario.stopAndBackUp((*Simulator).Kill, scenario.ListSiteNodes(0))
 	scenario.Drain(0)
 	scenario.startNodes(initialVoters)
 	scenario.require(scenario.canConfirmDisks(0), "canConfirmDisks=false, expected true")

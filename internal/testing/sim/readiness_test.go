@@ -165,10 +165,10 @@ func TestPowerLossAsSoonAsWipedWitnessesAreReady(t *testing.T) {
 				}
 				scenario.stopAndBackUp((*Simulator).Crash, nodes)
 				if len(shardCounts) > 1 {
-					nodes = slices.Delete(nodes, len(initialVoters), len(initialVoters)+1) // The last two witnesses must have their records.
+					scenario.WipeDisk(nodes[len(initialVoters)]) // The last two witnesses must have their records.
 				}
 				scenario.startNodes(nodes)
-				scenario.WaitForCommits("the voters and a quorum of witnesses run", 0)
+				scenario.WaitForCommits("every node runs, and a quorum of witnesses has a record", 0)
 			})
 		})
 	}

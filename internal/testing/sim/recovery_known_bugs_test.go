@@ -71,26 +71,6 @@ func TestAssumptionVolumeRestoreBesideAWipedAndALaggingVoter(t *testing.T) {
 	})
 }
 
-// Two voters are replaced because they are down, and the remote witnesses have not heard of it.
-func TestAssumptionFormerVotersOnRestoredVolumesAfterACut(t *testing.T) {
-	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
-		scenario.AddSpare(0)
-		scenario.AddSpare(0)
-		nodes := scenario.ListSiteNodes(0)
-		restoreOld, heal := scenario.BackUpDisks(initialVoters), scenario.Partition(nodes)
-		for _, id := range initialVoters[1:] {
-			scenario.Kill(id)
-			scenario.RunFor(20 * time.Second)
-		}
-		grant := scenario.grantAtShard(0, 5)
-		scenario.stopAndBackUp((*Simulator).Crash, nodes)
-		restoreOld()
-		heal()
-		scenario.startNodes(initialVoters)
-		scenario.requireNoLoss(0, grant)
-	})
-}
-
 // A snapshot of the memory restores the watermark with the disk.
 func TestAssumptionMemorySnapshotBesideALaggingVoter(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {

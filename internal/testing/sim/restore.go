@@ -30,8 +30,8 @@ func (injector *faultInjector) checkSiteRestore() {
 	simulator.waitForRepair()
 	simulator.WaitForCommits("the cluster has healed", simulator.listSiteShards(0)...)
 	stopNode := simulator.Kill
-	// After reboots, only the witnesses in other sites can tell, and the first shards do not wait for a site that was added later.
-	if len(simulator.cluster.LimitToMapVersion(simulator.cluster.GetShardMapVersion(0)).Sites) > 1 && drawBool(random, 0.7) {
+	// After reboots, only the witnesses in other sites can tell.
+	if len(simulator.cluster.Sites) > 1 && drawBool(random, 0.7) {
 		simulator.RunFor(witnessDelay)
 		stopNode = injector.drawStop()
 	}

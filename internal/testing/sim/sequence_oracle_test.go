@@ -96,23 +96,22 @@ func (run *sequenceRun) isLossPermitted(id topology.ShardID) bool {
 	return run.disaster.restored != nil && !run.hasNoRemoteRecord && !run.hasOnlyHaltedWitnesses && !run.canDetectLoss(id)
 }
 
-// canDetectLoss reports whether a commit that the restored disks lack is known to a reachable node of site 0, or to the
-// whole of another reachable site.
+// canDetectLoss reports whether a commit that the restored disks lack is known to a witness or an undrained node of site 0.
+// Of these, only an initial node that is no witness must be reachable.
 func (run *sequenceRun) canDetectLoss(id topology.ShardID) bool {
 	hasEvidence := func(node *node) bool {
 		bootCount, hadWatermark := run.disaster.watermarkBootCounts[replicaKey{node.id, id}]
-		// No action isolates node 0 from its own site.
-		return node.isReachableFrom(0) && (node.isInformed(id, run.disaster.keptIndexes[id]) || hadWatermark && bootCount == node.bootCount)
+		return node.isInformed(id, run.disaster.keptIndexes[id]) || hadWatermark && bootCount == node.bootCount
 	}
-	for siteIndex := 1; siteIndex < len(run.cluster.Sites); siteIndex++ {
-		if nodes := run.listUndrainedNodes(siteIndex); run.countNodes(nodes, hasEvidence) == len(nodes) {
-			return true
-		}
+	if run.countNodes(run.listRemoteWitnesses(id), hasEvidence) > 0 {
+		return true
 	}
 	witnesses := run.listLocalWitnesses(id, nil) // The further nodes of a large site get no reports.
 	return run.countNodes(run.listUndrainedNodes(0), func(node *node) bool {
 		_, hadWatermark := run.disaster.watermarkBootCounts[replicaKey{node.id, id}]
-		return hasEvidence(node) && (slices.Contains(witnesses, node.id) || node.replicas[id] != nil || hadWatermark)
+		// No action isolates node 0 from its own site.
+		isPolled := node.id.GetIndex() >= run.cluster.Sites[0].GetInitialShardCount() || node.isReachableFrom(0)
+		return hasEvidence(node) && (slices.Contains(witnesses, node.id) || isPolled && (node.replicas[id] != nil || hadWatermark))
 	}) > 0
 }
 

@@ -291,16 +291,6 @@ func (run *sequenceRun) vouchIfRemedyOutdatedWitnesses(id topology.ShardID, info
 	}
 }
 
-// listRemoteWitnesses returns the nodes of other sites to which docs/replication.md says that a shard reports.
-func (run *sequenceRun) listRemoteWitnesses(id topology.ShardID) (witnesses []topology.NodeID) {
-	for siteIndex := range run.cluster.Sites {
-		if siteIndex != id.GetSiteIndex() {
-			witnesses = append(witnesses, run.listFirstUndrainedNodes(siteIndex, id, run.countWitnessesPerRemoteSite())...)
-		}
-	}
-	return witnesses
-}
-
 // mayHaveRemoteRecords is false if most nodes of the other sites have replaced disks that never had contact with the shard.
 func (run *sequenceRun) mayHaveRemoteRecords(id topology.ShardID) bool {
 	remoteNodes := slices.DeleteFunc(run.cluster.ListNodes(), func(node topology.NodeID) bool { return node.GetSiteIndex() == id.GetSiteIndex() })

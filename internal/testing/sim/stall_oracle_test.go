@@ -35,7 +35,7 @@ func TestDrainsBesideAnIdleLeaderPermitNoStall(t *testing.T) {
 	scenario.Drain(3)
 	scenario.Drain(4)
 	scenario.RunFor(10 * time.Second)
-	scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+	scenario.stopAndBackUp((*Simulator).Kill, initialVoters)
 	scenario.Kill(5)
 	scenario.startNodes(initialVoters)
 	scenario.require(scenario.canConfirmDisks(0), "canConfirmDisks=false, expected true")
@@ -51,7 +51,7 @@ func TestDrainedVotersWaitOnlyForWitnesses(t *testing.T) {
 			scenario.AddSpare(0)
 		}
 		scenario.grantAndWaitForReports()
-		scenario.stopAndBackUp((*Simulator).Crash, slices.Concat(initialVoters, stoppedNodes))
+		scenario.stopAndBackUp((*Simulator).Kill, slices.Concat(initialVoters, stoppedNodes))
 		scenario.Drain(0)
 		scenario.Drain(1)
 		scenario.startNodes(initialVoters)

@@ -43,13 +43,13 @@ func TestRestoredSiteHaltsDespiteAWitnessWithoutARecord(t *testing.T) {
 	}
 }
 
-func TestRebootedSiteServesWhileARemoteNodeIsDown(t *testing.T) {
+func TestRestartedSiteServesWhileARemoteNodeIsDown(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 900)
 	scenario.RunFor(time.Second)
 	scenario.Kill(topology.MakeNodeID(1, 0))
 	for _, node := range scenario.ListSiteNodes(0) {
-		scenario.Crash(node)
+		scenario.Kill(node)
 	}
 	scenario.startNodes(scenario.ListSiteNodes(0))
 	scenario.WaitForCommits("two of three remote witnesses run", 0)
@@ -141,7 +141,7 @@ func TestRemoteWitnessesEndASwapWhileSparesAreDown(t *testing.T) {
 	scenario.WaitForCommits("two of the three new voters run", 0)
 }
 
-// Site 1 missed the sale. If site 2 is cut off at the restore, the copies elect a leader, whose short fork must not
+// Site 1 missed the sale. If site 2 is cut off at the restore, a vouch lets the copies elect a leader, whose short fork must not
 // halt the latest disks.
 func TestRestoredSiteWithStaleWitnesses(t *testing.T) {
 	longtest.SkipByDefault(t)
@@ -168,8 +168,12 @@ func TestRestoredSiteWithStaleWitnesses(t *testing.T) {
 		scenario.startNodes(nodes)
 		scenario.RunFor(3 * time.Second)
 		reconnect()
-		hasLeader := scenario.runUntil(3*time.Second, func() bool { return scenario.hasLeadership(0) })
-		scenario.require(hasLeader != isDetectable, "hasLeader=%t on the old disks", hasLeader)
+		hasLeader := func() bool { return scenario.hasLeadership(0) }
+		scenario.require(!scenario.runUntil(3*time.Second, hasLeader), "shard 0 has a leader on the old disks")
+		if !isDetectable {
+			scenario.vouchForSite(0)
+			scenario.WaitUntil("the old disks have a leader", 3*time.Second, hasLeader)
+		}
 		if scenario.RunFor(time.Second); !isDetectable {
 			heal()
 		}
@@ -301,6 +305,9 @@ func undrainWitnessesDuringOutage(t *testing.T, stoppedIndexes ...int) (_ *scena
 	}
 	scenario.RunFor(8 * time.Second)
 	scenario.stopAndBackUp((*Simulator).Kill, remoteNodes[2:])
+	scenario.Crash(remoteNodes[2]) // The third witness responds, but without a record.
+	scenario.WipeDisk(remoteNodes[2])
+	scenario.Start(remoteNodes[2])
 	return scenario, restoreOld, grant
 }
 

@@ -138,9 +138,12 @@ func startDeadVoterAfterCrash(run *run) {
 	run.startNodes("fra-2")
 }
 
+// rebootSiteWithDeadRemoteNode checks that the site waits for its witness, and then needs no operator.
 func rebootSiteWithDeadRemoteNode(run *run) {
 	run.startLoad()
 	run.killNodes("iad-2")
 	run.powerOffNodes(initialVoters...)
 	run.startNodes(initialVoters...)
+	run.waitUntilStalled(true, initialVoters...)
+	run.startNodes("iad-2")
 }
