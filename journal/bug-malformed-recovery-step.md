@@ -8,4 +8,4 @@
 
 Checking only that the MessagePack is complete is not enough: an empty array of one byte decodes to a whole struct.
 
-**Tests.** `TestStepWithForeignFieldOrLongNameIsRefused`, `TestStepWithAnyLongSliceIsDecoded`, `FuzzDecodeRecoveryStep`.
+**Tests.** `TestStepWithForeignFieldOrLongNameIsRefused`, `TestStepWithAnyLongSliceIsScanned`, `TestMutatedRecoveryStepsStopNoNode`, `FuzzDecodeRecoveryStep`.

@@ -83,6 +83,8 @@ func (environment *nodeEnvironment) sendCall(call *disaster.Call) (decoded proto
 	if body, err = io.ReadAll(response.Body); err == nil && response.StatusCode == http.StatusOK {
 		_, err = decoded.UnmarshalMsg(body)
 		return decoded, err
+	} else if response.StatusCode == http.StatusBadRequest {
+		return decoded, fmt.Errorf("node=%s has refused a step with response=%q", node.Name, body)
 	}
 	return decoded, nil
 }

@@ -108,6 +108,7 @@ func (engine *Engine) executeNodeStep(token uint64, request *protocol.RecoveryRe
 			report.Problem = "it is still retiring a replica, or verifying an off-site copy"
 		}
 		report.HolderRecords, report.ImportVersion = engine.copies.ListHolderRecords(), protocol.ImportVersion
+		report.MaxClusterVersion = engine.versionGate.supported.Max
 		report.OutdatedPeers = slices.DeleteFunc(slices.Sorted(maps.Keys(engine.retirements.outdatedPeers)), func(peer topology.NodeID) bool { return !engine.isPeerOutdated(peer) })
 	case protocol.RecoveryStepReadLog, protocol.RecoveryStepCompareLog:
 		engine.readStoredLog(request.Log, func(chunk []byte, err error) {

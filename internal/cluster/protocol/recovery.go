@@ -8,6 +8,7 @@ import "github.com/escrowd/escrowd/internal/cluster/topology"
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace SiteSet with:uint64
+//msgp:replace Version with:uint8
 //msgp:limit arrays:1048576
 
 // The messages of spec/settlement.md.
@@ -130,6 +131,8 @@ type RecoveryReport struct {
 	Raises []ImportedCall
 	// ImportVersion accompanies Logs and Results.
 	ImportVersion uint32
+	// MaxClusterVersion accompanies Logs. It is 0 at a build that supports at most version 8.
+	MaxClusterVersion Version
 }
 
 // StoredLog describes the committed record log of one incarnation, up to the end of a batch.

@@ -24,8 +24,7 @@ var poolNameFields = map[string]bool{"Pool": true, "Pools": true, "Ancestors": t
 
 // DecodeRecoveryStep decodes and validates a step from outside the cluster, with memory in proportion to len(body).
 func DecodeRecoveryStep(body []byte) (request Request, err error) {
-	scanner := stepScanner{remainder: body, remainingBytes: maxStepExpansion*uint64(len(body)) + stepOverheadBytes}
-	if err := scanner.scanValue(reflect.TypeFor[Request](), "", 0); err != nil {
+	if err := scanStep(body); err != nil {
 		return Request{}, err
 	}
 	if _, err := request.UnmarshalMsg(body); err != nil {
@@ -38,7 +37,12 @@ func DecodeRecoveryStep(body []byte) (request Request, err error) {
 	if !reflect.DeepEqual(request, step) {
 		return Request{}, errors.New("it has a field other than Operation, Query.Shard and Query.Recovery")
 	}
-	return step, nil
+	return step, step.Query.Recovery.validate()
+}
+
+func scanStep(body []byte) error {
+	scanner := stepScanner{remainder: body, remainingBytes: maxStepExpansion*uint64(len(body)) + stepOverheadBytes}
+	return scanner.scanValue(reflect.TypeFor[Request](), "", 0)
 }
 
 // stepScanner reads a body as the generated decoder would, which allocates each slice from its declared length, but allocates nothing.

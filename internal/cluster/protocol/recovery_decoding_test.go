@@ -37,12 +37,12 @@ func fillContainers(value reflect.Value, parents []reflect.Type, visit func(slic
 }
 
 // Zero values take the most memory per encoded byte.
-func TestStepWithAnyLongSliceIsDecoded(t *testing.T) {
+func TestStepWithAnyLongSliceIsScanned(t *testing.T) {
 	var recovery RecoveryRequest
 	fillContainers(reflect.ValueOf(&recovery).Elem(), []reflect.Type{reflect.TypeFor[Report]()}, func(slice reflect.Value) {
 		previous := slice.Slice(0, 1)
 		slice.Set(reflect.MakeSlice(slice.Type(), 5000, 5000))
-		if _, err := DecodeRecoveryStep(encodeStep(recovery)); err != nil {
+		if err := scanStep(encodeStep(recovery)); err != nil {
 			t.Errorf("type=%s: %v", slice.Type(), err)
 		}
 		slice.Set(previous)

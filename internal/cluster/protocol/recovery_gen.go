@@ -958,8 +958,8 @@ func (z *RecoveryPool) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendString(o, z.Problem)
 	o = msgp.AppendBool(o, z.IsFinal)
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
@@ -1031,6 +1031,7 @@ func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, z.ImportVersion)
+	o = msgp.AppendUint8(o, uint8(z.MaxClusterVersion))
 	return
 }
 
@@ -1341,6 +1342,18 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0012 uint8
+			zb0012, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxClusterVersion")
+				return
+			}
+			z.MaxClusterVersion = Version(zb0012)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1385,7 +1398,7 @@ func (z *RecoveryReport) Msgsize() (s int) {
 	for za0007 := range z.Raises {
 		s += z.Raises[za0007].Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.Uint8Size
 	return
 }
 

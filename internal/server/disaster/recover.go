@@ -1,6 +1,7 @@
 package disaster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ type RecoverOptions struct {
 	Sources []Source
 	// LastRestoreNumber is that of the last recovery from the backup of Sources, or 0.
 	LastRestoreNumber uint32
+	// ClusterVersion is that of the records of Sources, or 0 for any before 9.
+	ClusterVersion protocol.Version
 	// AcceptsLoss is the consent that ErrConsentRequired asks for.
 	AcceptsLoss bool
 	// IsPending says that the last recovery was saved, and that ConfirmCreation has not followed. Only then can its
@@ -76,7 +79,10 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards []topology.Sh
 	}
 	shards = slices.DeleteFunc(c.Cluster.ListShards(), func(shard topology.ShardID) bool { return !isPending(shard) && !slices.Contains(options.Shards, shard) })
 	retired := slices.DeleteFunc(slices.Clone(shards), isPending)
-	if err = c.surveyNodes(false); err == nil && !options.IsForced {
+	if err = c.surveyNodes(false); err == nil {
+		err = c.requireClusterVersion(options.ClusterVersion)
+	}
+	if err == nil && !options.IsForced {
 		retired, err = c.listStoppedShards(retired, stoppedShardTimeout, nil)
 	}
 	if err != nil || len(retired) == 0 {
@@ -89,7 +95,7 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards []topology.Sh
 		c.Cluster, err = next, options.SaveRecovery(next)
 	}
 	if err == nil {
-		err = c.surveyNodes(false)
+		err = cmp.Or(c.surveyNodes(false), c.requireClusterVersion(options.ClusterVersion))
 	}
 	return shards, err
 }

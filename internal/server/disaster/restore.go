@@ -1,8 +1,10 @@
 package disaster
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage"
 )
@@ -19,6 +21,7 @@ func (b *Backup) AddToOptions(cluster *topology.Cluster, options *RecoverOptions
 	if options.Sources, err = b.ListSources(cluster, options.Shards); err != nil {
 		return err
 	}
+	options.ClusterVersion = b.GetClusterVersion()
 	content, err := storage.ReadAtomicFile(b.fs, restoreNumberFileName)
 	if len(content) == 4 {
 		options.LastRestoreNumber = storage.ByteOrder.Uint32(content)
@@ -29,6 +32,16 @@ func (b *Backup) AddToOptions(cluster *topology.Cluster, options *RecoverOptions
 // SaveRestoreNumber must precede the use of a new recovery's number.
 func (b *Backup) SaveRestoreNumber(number uint32) error {
 	return storage.WriteAtomicFile(b.fs, restoreNumberFileName, storage.ByteOrder.AppendUint32(nil, number))
+}
+
+// requireClusterVersion fails if a node could not read records of version.
+func (c *Coordinator) requireClusterVersion(version protocol.Version) error {
+	for _, node := range c.listRespondingNodes() {
+		if c.nodes[node].MaxClusterVersion < version {
+			return fmt.Errorf("node=%s runs a build that does not support the backup's cluster_version=%d; upgrade it", c.Cluster.FormatNode(node), version)
+		}
+	}
+	return nil
 }
 
 // skipLostRecoveries returns the layout to which a recovery is appended. Once every node has lost its records, none can show that

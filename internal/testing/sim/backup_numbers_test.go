@@ -37,11 +37,17 @@ func TestRestoreOfEveryNodeSkipsTheRecoveryNumbersThatMayBeLost(t *testing.T) {
 func TestBackupHasTheClusterVersionOfItsRecords(t *testing.T) {
 	t.Parallel()
 	scenario, fs := newScenario(t, Config{ShardCounts: []int{3}}, 1000), disk.NewMemoryFS()
-	scenario.updateBackup(fs)
+	backup := scenario.updateBackup(fs)
 	content, err := storage.ReadAtomicFile(fs, "backup")
 	versionText := fmt.Sprint("cluster_version=", protocol.SupportedVersions.Max)
 	// The previous release refuses any content but the cluster's id.
 	scenario.require(err == nil && strings.Contains(string(content), versionText), "content=%q err=%v, expected %s", content, err, versionText)
+	options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
+	err = backup.AddToOptions(scenario.cluster, &options)
+	scenario.require(err == nil && options.ClusterVersion == protocol.SupportedVersions.Max, "clusterVersion=%d err=%v", options.ClusterVersion, err)
+	options.ClusterVersion++
+	_, err = scenario.Recover(options)
+	scenario.require(err != nil && strings.Contains(err.Error(), "runs a build that does not support"), "err=%v, expected a refusal of older nodes", err)
 	laterText := fmt.Sprint("cluster_version=", protocol.SupportedVersions.Max+1)
 	scenario.require(storage.WriteAtomicFile(fs, "backup", []byte(strings.Replace(string(content), versionText, laterText, 1))) == nil, "the write failed")
 	for _, open := range []func(disk.FS, string) (*disaster.Backup, error){disaster.OpenBackup, disaster.CreateBackup} {

@@ -85,6 +85,10 @@ func (environment commandEnvironment) Execute(calls []disaster.Call) ([]protocol
 		if drawBool(environment.random, environment.loss.interruptProbability) {
 			return nil, errInterrupted
 		}
+		body, _ := call.Request.MarshalMsg(nil)
+		if _, err := protocol.DecodeRecoveryStep(body); err != nil {
+			environment.reportViolation("the API would refuse a step of a command: %v", err)
+		}
 		if !slices.Contains(environment.loss.hiddenNodes, call.Node) {
 			pendingCount++
 			environment.Submit(call.Node, call.Request, func(done *Call) { responses[index], pendingCount = done.Response, pendingCount-1 })
