@@ -470,7 +470,7 @@ func (current *importer) importRelease(call *protocol.ImportedCall) (isAdded boo
 		request = new(*request)
 		request.Quantity = min(release.Released, remaining)
 	}
-	if request == &call.Request || request.Quantity > 0 {
+	if (request == &call.Request || request.Quantity > 0) && record.Remaining > 0 { // The expiry above leaves nothing.
 		current.returnItems(request)
 	}
 	current.PutRelease(current.id, releaseID, record, release)
