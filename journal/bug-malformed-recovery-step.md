@@ -4,7 +4,7 @@
 
 **Cause.** The handler checked only the operation. The generated decoder allocates each slice from its declared length, and a step's types are recursive.
 
-**Fix.** `DecodeRecoveryStep` first scans the body along its types, and bounds the depth, the length of each string, and the memory at 24 times the body's size. It refuses every field that no command sets.
+**Fix.** `DecodeRecoveryStep` first scans the body along its types, and bounds the depth, the length of each string, and the memory at 24 times the body's size. It refuses every field that no command sets, and checks the names and quantities of imports, of which fuzzing found one more that stopped a leader. The simulator passes every step of its commands through that function, so a refusal of a valid one fails a test.
 
 Checking only that the MessagePack is complete is not enough: an empty array of one byte decodes to a whole struct.
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/allocator"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/replication/offsite"
 )
@@ -57,8 +58,9 @@ func isBackupRead(request *protocol.Request) bool {
 	return request.Operation == protocol.OperationRecoverShard && request.Query.Recovery != nil && request.Query.Recovery.Step == protocol.RecoveryStepReadUpdate
 }
 
-// readForBackup executes protocol.RecoveryStepReadUpdate.
-func (engine *Engine) readForBackup(leader *leader, request *protocol.RecoveryRequest, respond func(*protocol.Response)) {
+// readForBackup executes protocol.RecoveryStepReadUpdate. It responds after a commit, since a deposed leader's log lacks later ones.
+func (engine *Engine) readForBackup(leader *leader, caller allocator.Caller, request *protocol.RecoveryRequest) {
+	respond := engine.makeResponder(leader.leadership.GetShard(), caller)
 	report := &protocol.RecoveryReport{}
 	response := &protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Recovery: report, MapVersion: leader.GetMapVersion()}}
 	if recoveryNumber, _ := protocol.SplitTerm(leader.leadership.GetTerm()); recoveryNumber != request.Log.RecoveryNumber || leader.GetPhase().IsInheriting() {
@@ -73,6 +75,10 @@ func (engine *Engine) readForBackup(leader *leader, request *protocol.RecoveryRe
 		} else if err == nil {
 			update.ClusterVersion = engine.GetClusterVersion()
 		}
-		respond(response)
+		if engine.findLeader(leader.leadership.GetShard()) == leader {
+			leader.RespondAfterCommit(caller, response)
+		} else {
+			respond(nil)
+		}
 	})
 }

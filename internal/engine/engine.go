@@ -194,7 +194,7 @@ func (engine *Engine) execute(shard topology.ShardID, caller allocator.Caller, r
 	case request.Operation == protocol.OperationVerifyRaise:
 		verifyRaise(leader.leadership, request, engine.makeResponder(shard, caller))
 	case isBackupRead(request):
-		engine.readForBackup(leader, request.Query.Recovery, engine.makeResponder(shard, caller))
+		engine.readForBackup(leader, caller, request.Query.Recovery)
 	case request.IsRemote && leader.remoteCalls.isDeferred[caller]: // A repeat.
 	default:
 		leader.Execute(engine.now, caller, request)

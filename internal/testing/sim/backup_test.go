@@ -3,11 +3,31 @@ package sim
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/disaster"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
+
+func TestDeposedLeaderReportsNoOutdatedLengthToABackup(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 1000)
+	deposed := scenario.cluster.GetPreferredLeader(0)
+	readLength := protocol.Request{Operation: protocol.OperationRecoverShard, Query: &protocol.Query{Recovery: &protocol.RecoveryRequest{Step: protocol.RecoveryStepReadUpdate}}}
+	scenario.RunFor(time.Second)
+	scenario.Pause(deposed)
+	scenario.RunFor(3 * time.Second)
+	grant := scenario.submitOnce(deposed+1, makeGrant(scenario.cluster.FormatIDPrefix(0)+"late", 1))
+	scenario.require(grant.Response.Code == protocol.CodeOK, "code=%d, expected a grant", grant.Response.Code)
+	scenario.Partition([]topology.NodeID{deposed})
+	read := scenario.Submit(deposed, readLength, nil)
+	scenario.Resume(deposed)
+	scenario.WaitForResponses(read)
+	scenario.require(read.Response.Code != protocol.CodeOK, "the deposed leader responded with report=%+v", read.Response.Report)
+}
 
 // Each damage either fails the restore, or leaves the whole log.
 func TestNoDamagedFileSilentlyShortensABackup(t *testing.T) {
