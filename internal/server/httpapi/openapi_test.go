@@ -40,7 +40,7 @@ var exampleBodies = map[string]string{
 }
 
 func encodeRecoveryStep() string {
-	body, _ := (&protocol.Request{Operation: protocol.OperationRecoverNode}).MarshalMsg(nil)
+	body, _ := (&protocol.Request{Operation: protocol.OperationRecoverNode, Query: &protocol.Query{Recovery: &protocol.RecoveryRequest{}}}).MarshalMsg(nil)
 	return string(body)
 }
 

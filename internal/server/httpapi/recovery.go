@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
@@ -17,8 +19,10 @@ const recoveryContentType = "application/vnd.msgpack"
 func (server *Server) handleRecoveryStep(exchange *Exchange) {
 	request, err := protocol.DecodeRecoveryStep(exchange.getBody())
 	if err != nil {
-		server.Reject(exchange, problemInvalidRequest, fmt.Sprintf("body is not a step of `escrowd cluster recover` or `escrowd cluster settle`: %v",
-			cmp.Or(exchange.parseBody().finish(), err)))
+		if msgp.NextType(exchange.getBody()) != msgp.ArrayType {
+			err = cmp.Or(exchange.parseBody().finish(), err)
+		}
+		server.Reject(exchange, problemInvalidRequest, fmt.Sprintf("body is not a step of `escrowd cluster recover` or `escrowd cluster settle`: %v", err))
 		return
 	}
 	responses := make([]protocol.Response, 1)
