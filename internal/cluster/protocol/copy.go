@@ -89,12 +89,11 @@ type CopyMessageKind uint8
 const (
 	CopyQuery     CopyMessageKind = 1 // To any node.
 	CopyDiscard   CopyMessageKind = 2 // To a former holder: Copies.
-	CopyInventory CopyMessageKind = 3 // The response to both: Copies.
+	CopyInventory CopyMessageKind = 3 // The response to both: Copies. Without a Session, it asks for a query.
 	CopyAppend    CopyMessageKind = 4 // To the holder: Attempt, Update, and the log's end at the session's start as Position.
 	CopyAck       CopyMessageKind = 5 // Its response: Attempt, one of Copies, the received end as Position, and the last four.
 	CopyRecord    CopyMessageKind = 6 // From the holder to a node of its site.
 	CopyRecordAck CopyMessageKind = 7
-	CopyNotice    CopyMessageKind = 8 // From a holder that no leader contacts to nodes of the shard's site. It has no Session.
 )
 
 // CopyMessage is a message about the off-site copy of a shard.

@@ -18,6 +18,10 @@ const (
 	// A copy whose disk has failed ignores leaders for a doubling time, so that they select another holder.
 	minFailureBackoff = time.Second
 	maxFailureBackoff = 5 * time.Minute
+	// Only a leader's memory knows the former holders. One that no leader contacts for noticeInterval therefore
+	// notifies noticeRecipientCount nodes of the shard's site, and the next ones each time.
+	noticeInterval       = idleProbeInterval + 2*time.Second
+	noticeRecipientCount = 8
 )
 
 // ErrCopyIsOpening means that a repeat of Holder.ReadChunk may succeed.
@@ -59,6 +63,8 @@ type heldCopy struct {
 	// requestedSession is that of the last CopyRecord, which is repeated from refreshAt on even if it has been saved.
 	requestedSession protocol.CopySession
 	refreshAt        time.Duration
+	noticeAt         time.Duration
+	noticeCount      int
 	// deferred waits for the end of isBusy, or for recordedSession.
 	deferred []func()
 }
@@ -138,6 +144,9 @@ func (h *Holder) removeCopy(held *heldCopy) {
 func (h *Holder) Advance(now time.Duration) {
 	h.now = now
 	for _, held := range h.copies {
+		if held.Copy != nil && now >= held.noticeAt {
+			h.sendNotices(held)
+		}
 		switch {
 		case held.Copy == nil:
 		case held.err != nil && !held.isWritingFiles():
@@ -153,10 +162,28 @@ func (h *Holder) Advance(now time.Duration) {
 
 // GetNextDeadline returns when Advance must next be called.
 func (h *Holder) GetNextDeadline() time.Duration {
-	if slices.ContainsFunc(h.copies, func(held *heldCopy) bool { return held.Copy != nil && held.HasCompactionStep() }) {
-		return h.nextStepAt
+	next := deadline.Never
+	for _, held := range h.copies {
+		if held.Copy == nil {
+			continue
+		}
+		if next = min(next, held.noticeAt); held.HasCompactionStep() {
+			next = min(next, h.nextStepAt)
+		}
 	}
-	return deadline.Never
+	return next
+}
+
+// sendNotices only starts the timer of a copy that was opened at the start.
+func (h *Holder) sendNotices(held *heldCopy) {
+	if shard := held.id.Shard; held.noticeAt != 0 && h.config.Cluster.HasShard(shard) {
+		nodes := listUndrainedNodes(h.config.Cluster, shard.GetSiteIndex(), h.config.Cluster.GetPreferredLeader(shard).GetIndex())
+		for _, node := range selectRound(nodes, held.noticeCount, noticeRecipientCount) {
+			h.config.Send(node, protocol.CopyMessage{Kind: protocol.CopyInventory, ID: held.id})
+		}
+		held.noticeCount++
+	}
+	held.noticeAt = h.now + noticeInterval
 }
 
 // ListCopies returns the intact copies. isComplete is false while one is being verified, or a retired one can still grow.

@@ -68,6 +68,7 @@ func (held *heldCopy) runDeferred() {
 }
 
 func (h *Holder) receiveForOpenCopy(held *heldCopy, from topology.NodeID, message protocol.CopyMessage) {
+	held.noticeAt, held.noticeCount = h.now+noticeInterval, 0
 	switch update := message.Update; {
 	case len(held.callbacks) >= maxPendingSyncCount || held.records.IsBacklogged():
 	case message.Kind == protocol.CopyQuery:

@@ -130,6 +130,15 @@ func (s *Sender) addRoundCandidates() {
 	}
 }
 
+// queryAllNodes looks for the last leader's holder, which is no candidate if the candidates were down when it was selected.
+func (s *Sender) queryAllNodes() {
+	for _, node := range s.config.Cluster.ListNodes() {
+		if node.GetSiteIndex() != s.id.Shard.GetSiteIndex() && !s.config.Cluster.GetNode(node).Drained && !slices.Contains(s.candidates, node) {
+			s.config.Send(node, protocol.CopyMessage{Kind: protocol.CopyQuery, ID: s.id, Session: s.sessionID})
+		}
+	}
+}
+
 // selectHolder prefers the longest copy, and then the site that responded first.
 func (s *Sender) selectHolder() {
 	getSiteRank := func(node topology.NodeID) int {

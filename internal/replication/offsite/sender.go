@@ -13,10 +13,10 @@ import (
 const (
 	// sendInterval applies unless a write waits for the copy. The holder syncs every update.
 	sendInterval = 500 * time.Millisecond
-	// A copy that is behind gets a chunk per catchUpInterval, or one per half chunk of new commits if that is more.
-	catchUpInterval  = 30 * time.Millisecond
-	maxChunkBytes    = 256 << 10
-	maxInflightBytes = 8 << 20
+	// A copy that is behind gets a chunk per catchUpInterval, or one per half chunk of new commits if that is more. Once a
+	// write waits for it, only the sendWindow limits the rate.
+	catchUpInterval = 30 * time.Millisecond
+	maxChunkBytes   = 256 << 10
 	// An empty update follows after probeInterval without a response. Only a rejection makes the leader repeat a chunk.
 	probeInterval = 600 * time.Millisecond
 	// idleProbeInterval bounds the time for which an idle shard overlooks the loss of its copy.
@@ -55,10 +55,10 @@ type Sender struct {
 
 // session is the state of the stream to one holder.
 type session struct {
-	holder         topology.NodeID
-	start, sent    protocol.LogPosition
-	receivedLength int64
-	attempt        uint32
+	holder      topology.NodeID
+	start, sent protocol.LogPosition
+	window      sendWindow
+	attempt     uint32
 	// isRecorded is set once the holder has reached start, and a record of that exists.
 	isRecorded bool
 	// committedLength is that of the last update. If it exceeds sent, the copy is catching up.
@@ -155,13 +155,16 @@ func (s *Sender) beginSession(holder topology.NodeID, holderEnd protocol.LogPosi
 	checksum, _, _ := s.reader.Log.GetRecordChecksum(length) // That of the end is in memory.
 	s.sessionID.Sequence++
 	s.session = &session{
-		holder: holder, start: protocol.LogPosition{Length: length, Checksum: checksum}, sent: holderEnd, receivedLength: holderEnd.Length,
+		holder: holder, start: protocol.LogPosition{Length: length, Checksum: checksum}, sent: holderEnd, window: sendWindow{size: initialWindowBytes},
 		compactedGeneration: skipFreedPools, awaitingSince: deadline.Never,
 	}
 	if holderEnd.Length < length {
 		s.session.probeAt = s.now + probeInterval
 	}
 	s.roundCount, s.queryAt = 0, s.now+minCleanupInterval
+	if s.sessionID.Sequence == 1 && length-holderEnd.Length > maxResumeBytes {
+		s.queryAllNodes()
+	}
 	s.config.Logger.Info("copying the record log to another site", "shard", s.config.Cluster.FormatShard(s.id.Shard),
 		"holder", s.config.Cluster.GetNode(holder).Name, "missing_bytes", length-holderEnd.Length)
 }
@@ -177,12 +180,11 @@ func (s *Sender) endSession() {
 
 func (s *Sender) getSendTime() time.Duration {
 	current, length := s.session, s.reader.Log.GetRecordLength()
-	isCatchingUp := current.sent.Length < current.committedLength
 	switch {
-	case current.isReading, current.sent.Length-current.receivedLength >= maxInflightBytes,
+	case current.isReading, current.window.isFull(),
 		current.sent.Length == length && current.compactedGeneration == skipFreedPools:
 		return deadline.Never
-	case length-current.committedLength >= maxChunkBytes/2, s.requiredLength > current.sent.Length && !isCatchingUp:
+	case length-current.committedLength >= maxChunkBytes/2, s.requiredLength > current.sent.Length:
 		return s.now
 	default:
 		return current.sendAt
@@ -194,7 +196,7 @@ func (s *Sender) readUpdate() {
 	current.isReading = true
 	// One read is in progress at a time, so small chunks would bound the rate at which a waiting write is reached.
 	chunkBytes := max(int64(cmp.Or(s.config.ChunkBytes, maxChunkBytes)), (s.requiredLength-current.sent.Length)/2)
-	s.reader.ReadUpdate(current.sent, current.compactedGeneration, int(min(chunkBytes, maxChunkBytes)), func(update *protocol.LogUpdate, err error) {
+	s.reader.ReadUpdate(current.sent, current.compactedGeneration, int(min(chunkBytes, maxChunkBytes, current.window.size)), func(update *protocol.LogUpdate, err error) {
 		switch current.isReading = false; {
 		case s.session != current || current.attempt != attempt:
 		case err != nil:
@@ -208,6 +210,7 @@ func (s *Sender) readUpdate() {
 				current.compactedGeneration = skipFreedPools
 			}
 			if len(update.Chunk) > 0 {
+				current.window.recordChunk(s.now, update.End.Length, len(update.Chunk))
 				s.log.ReportToHolder(current.holder)
 			}
 			s.sendUpdate(update)
@@ -226,6 +229,8 @@ func (s *Sender) sendUpdate(update *protocol.LogUpdate) {
 // Receive handles a CopyInventory or a CopyAck.
 func (s *Sender) Receive(now time.Duration, from topology.NodeID, message protocol.CopyMessage) {
 	switch s.now = now; {
+	case message.Kind == protocol.CopyInventory && message.Session == protocol.CopySession{}:
+		s.getPeer(from).mayHaveCopy = true
 	case message.ID != s.id || message.Session.Term != s.sessionID.Term:
 	case message.Kind == protocol.CopyInventory:
 		s.receiveInventory(s.getPeer(from), message.Copies)
@@ -246,9 +251,9 @@ func (s *Sender) receiveAck(ack protocol.CopyMessage, stored protocol.StoredCopy
 			s.beginSession(current.holder, ack.Position)
 			return
 		}
-		current.attempt, current.sent, current.receivedLength, current.sendAt = current.attempt+1, ack.Position, ack.Position.Length, s.now
+		current.attempt, current.sent, current.window.chunks, current.sendAt = current.attempt+1, ack.Position, nil, s.now
 	}
-	if current.receivedLength = max(current.receivedLength, ack.Position.Length); stored.Session.Compare(s.sessionID) >= 0 {
+	if current.window.recordAck(s.now, ack.Position.Length); stored.Session.Compare(s.sessionID) >= 0 {
 		if !current.isRecorded {
 			current.isRecorded, s.recordedSession, s.roundCount, s.queryAt = true, s.sessionID, 0, s.now+minCleanupInterval
 		}
