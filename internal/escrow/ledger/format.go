@@ -70,6 +70,13 @@ const (
 	activationRecordPrefix = "\x1d" // The preceding records include a settlement's imports: no value
 )
 
+// Only an import writes these records. A build that does not know them ignores them.
+const (
+	importedLimitRecordPrefix = "\x19" // + pool name, if its first LimitRecord had only the created limit: no value
+	reuseRecordPrefix         = "\x1e" // + id: the pools of the record that the import has replaced, separated by "\x00"
+	channelRecordPrefix       = "\x1f" // + grant id: the channels that a token may have added to its request, separated by "\x00"
+)
+
 // Identity tells a shard apart from one that was created again after losing every copy.
 type Identity struct {
 	FormatVersion int

@@ -221,6 +221,8 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 		return current.importCreation(request)
 	case operation == protocol.OperationIncreaseLimit:
 		return current.importIncrease(request)
+	case call.GetRefusingState() != protocol.StateNone: // See applyReportedState.
+		return false, nil
 	case call.IsClosure():
 		return current.importClosure(call)
 	case operation == protocol.OperationAdjust && request.Pool == "":
@@ -270,6 +272,7 @@ func (current *importer) importCreation(request *protocol.Request) (isAdded bool
 		pool.SaveLimitRecord()
 		pool.SaveCreationEvent()
 	})
+	current.putPoolRecord(importedLimitRecordPrefix+request.Pool, request.Pool, nil)
 	return true, nil
 }
 
@@ -291,17 +294,40 @@ func (current *importer) importIncrease(request *protocol.Request) (isAdded bool
 	current.result.Claim = getImportedClaim(request)
 	for claim := range current.result.Claim + maxLostClaims {
 		switch isApplied, found, err := current.GetIncreaseDecision(request.ID, claim); {
-		case isApplied || err != nil:
-			current.result.Claim = claim
+		case err != nil:
 			return false, err
+		case isApplied:
+			current.result.Claim = claim
+			if isCounted, err := current.isMintInLimit(request, claim); isCounted || err != nil {
+				return false, err
+			}
+			return current.mintRaise(request), nil
 		case found:
 			current.result.Claim = max(current.result.Claim, claim+1)
 		}
 	}
+	return current.mintRaise(request), nil
+}
+
+func (current *importer) mintRaise(request *protocol.Request) (isAdded bool) {
 	current.changePools([]Item{{Pool: request.Pool}}, func() {
 		current.GetPool(request.Pool).IncreaseLimit(request.ID, current.result.Claim, request.Quantity)
 	})
-	return true, nil
+	return true
+}
+
+// isMintInLimit reports false for a mint of formats 1 to 5 in a log that ends before UpgradeRecords. Only a row had its units.
+func (current *importer) isMintInLimit(request *protocol.Request, claim uint32) (bool, error) {
+	header, _, _, err := current.readRecord(GetIncreaseKey(request.ID, claim))
+	if header.isPresent || err != nil {
+		return true, err
+	}
+	hasCreation, err := current.HasCreation(request.Pool)
+	if !hasCreation || err != nil {
+		return false, err
+	}
+	_, isImported, err := current.getRecordBody(importedLimitRecordPrefix + request.Pool)
+	return !isImported, err
 }
 
 func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bool, err error) {

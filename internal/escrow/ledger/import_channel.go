@@ -10,9 +10,6 @@ import (
 
 // "Channels" in spec/settlement.md.
 
-// channelRecordPrefix + id has the channels, separated by "\x00", that a token may have added to an imported grant request.
-const channelRecordPrefix = "\x1f"
-
 // savePossibleChannels follows the import of a grant request. Units of an order go to one channel's token at most.
 func (current *importer) savePossibleChannels() error {
 	channels := current.imported.PossibleChannels

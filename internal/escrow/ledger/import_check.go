@@ -13,7 +13,7 @@ import (
 func (current *importer) applyReportedState() {
 	isReported := func(state protocol.State) bool {
 		return current.record.State == protocol.StateHeld && slices.ContainsFunc(current.imported.Calls, func(call protocol.ImportedCall) bool {
-			return call.IsSuccess() && (call.Response != nil && call.Response.Grant.State == state || call.Request.Cart != nil && call.Request.Cart.RequiredState == state)
+			return call.GetRefusingState() == state || call.IsSuccess() && (call.Response != nil && call.Response.Grant.State == state || call.Request.Cart != nil && call.Request.Cart.RequiredState == state)
 		})
 	}
 	if isReported(protocol.StateConfirmed) {

@@ -32,7 +32,7 @@ func (current *importer) listLostCalls() (*historySearch, error) {
 	for _, isUncertain := range []bool{false, true} {
 		for index := range search.calls {
 			call := &search.calls[index]
-			if current.isApplied[index] || call.IsUncertain() != isUncertain || call.IsClosure() {
+			if current.isApplied[index] || call.IsUncertain() != isUncertain || call.IsClosure() || call.GetRefusingState() != protocol.StateNone {
 				continue
 			}
 			isSaved, err := current.isCallSaved(call)

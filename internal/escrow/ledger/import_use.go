@@ -9,10 +9,6 @@ import (
 
 // "Uses of an id" in spec/settlement.md.
 
-// reuseRecordPrefix + id has the pools, separated by "\x00", of the record that an import has replaced. Without it, a repeat of
-// the settlement could take the lines of that use for lost calls.
-const reuseRecordPrefix = "\x1e"
-
 func (header *recordHeader) listPools() (pools []string) {
 	for name := range header.rangePools() {
 		pools = append(pools, string(name))
@@ -54,6 +50,7 @@ func (current *importer) loadRecord() (err error) {
 	return err
 }
 
+// markReuse keeps a repeat of the settlement from taking the lines of the replaced record for lost calls.
 func (current *importer) markReuse() error {
 	if current.found && len(current.earlierPools) > 0 {
 		current.putDependentRecord(reuseRecordPrefix+current.id, &current.record, change{}, []byte(strings.Join(current.earlierPools, "\x00")))

@@ -78,7 +78,7 @@ func (s *settlement) addRecordedPools() error {
 		switch call, request := &s.options.Calls[index], &s.options.Calls[index].Request; {
 		case request.Operation == protocol.OperationCreatePool && call.IsUncertain():
 			uncertainCreations = append(uncertainCreations, request)
-		case call.IsUncertain() || call.IsSoldOut():
+		case !call.IsSuccess():
 		case request.Operation == protocol.OperationDeletePool:
 			pool, origin := s.getPool(request.Pool), s.Cluster.GetOrigin(request.Pool)
 			if !pool.IsDeleted && !s.isFrozen(origin) {
@@ -113,7 +113,30 @@ func (s *settlement) addRecordedPools() error {
 			}
 		}
 	}
+	s.addProvenDeletions()
 	return nil
+}
+
+// addProvenDeletions applies an unanswered deletion if the last later response about its pool is pool_not_found.
+func (s *settlement) addProvenDeletions() {
+	isAttempted, proofLines := map[string]bool{}, map[string]int{}
+	for index := range s.options.Calls {
+		switch call, request := &s.options.Calls[index], &s.options.Calls[index].Request; {
+		case request.Operation == protocol.OperationDeletePool && call.IsUncertain():
+			isAttempted[request.Pool] = true
+		case request.Operation == protocol.OperationDeletePool && !call.IsSuccess() && isAttempted[request.Pool]:
+			proofLines[request.Pool] = cmp.Or(proofLines[request.Pool], call.LineNumber)
+		case request.Operation == protocol.OperationCreatePool || call.IsSuccess() && call.IsDecision() && !request.IsChoice():
+			for _, item := range request.ListItems() { // The pool was absent only before its creation.
+				delete(proofLines, item.Pool)
+			}
+		}
+	}
+	for name, lineNumber := range proofLines {
+		if pool := s.getPool(name); pool.IsDeleted || pool.isKnown && s.isFrozen(s.Cluster.GetOrigin(name)) {
+			pool.IsDeleted, pool.deletionLine = true, cmp.Or(pool.deletionLine, lineNumber)
+		}
+	}
 }
 
 // listLineage returns a pool and its ancestors.

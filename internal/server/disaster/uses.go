@@ -131,7 +131,7 @@ func (s *settlement) selectLastUse(group *callGroup) error {
 			isSelected = trace.findDecidedUse(&call) == use || s.hasLivePool(trace.findDecidedUse(&call).listLifetimePools()) && (!call.IsUncertain() || !use.isCertain())
 		default:
 			var isAmbiguous bool
-			if isSelected, isAmbiguous = trace.assignCall(use, index, &call); isAmbiguous && !call.IsUncertain() {
+			if isSelected, isAmbiguous = trace.assignCall(use, index, &call); isAmbiguous && (call.IsSuccess() || call.IsSoldOut()) {
 				return makeAmbiguityError(&call)
 			}
 		}

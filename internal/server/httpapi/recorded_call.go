@@ -53,10 +53,25 @@ func ParseRecordedCall(text []byte, cluster *topology.Cluster) (line RecordedLin
 	if item.hasField(fieldResponse) {
 		line.Response, line.HasEffect, err = parseRecordedResponse(item.takeValue(fieldResponse), line.Request.Operation)
 	}
+	if line.Response != nil && (line.Response.Code == protocol.CodePoolNotFound || line.Response.Code == protocol.CodePoolDeleted) {
+		line.convertToDeletion()
+	}
 	if line.IsClosure() && line.Request.Operation == protocol.OperationGrant { // It proves nothing about its pools.
 		line.Request = protocol.Request{Operation: protocol.OperationCancel, ID: line.Request.ID}
 	}
 	return line, cmp.Or(item.finish(), err)
+}
+
+// convertToDeletion keeps what a refusal shows about its pool: that it is deleted, or with CodePoolNotFound that it is absent.
+func (line *RecordedLine) convertToDeletion() {
+	pool := line.Response.Grant.Pool
+	if line.Request.Cart == nil {
+		pool = cmp.Or(pool, line.Request.Pool)
+	}
+	if line.HasEffect = pool != "" && line.Request.GetAncestors() == nil; line.Response.Code == protocol.CodePoolDeleted {
+		line.Response = nil
+	}
+	line.Request = protocol.Request{Operation: protocol.OperationDeletePool, Pool: pool}
 }
 
 // isInvalidRequest reports whether a node has rejected the line's request, which then need not be valid here either.
@@ -139,6 +154,14 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 	case body.Code == refusals[protocol.CodeGrantNotFound].problem.code &&
 		(operation == protocol.OperationConfirm || operation == protocol.OperationExtend || operation == protocol.OperationRelease || operation == protocol.OperationAmend):
 		response.Code = protocol.CodeGrantNotFound
+	case body.Code == refusals[protocol.CodeExpired].problem.code && slices.Contains(editOperations, operation):
+		response.Code = protocol.CodeExpired
+	case body.Code == refusals[protocol.CodeConfirmed].problem.code && (operation == protocol.OperationCancel || slices.Contains(editOperations, operation)):
+		response.Code = protocol.CodeConfirmed
+	case body.Code == refusals[protocol.CodePoolNotFound].problem.code:
+		response.Code = protocol.CodePoolNotFound
+	case body.Code == refusals[protocol.CodePoolDeleted].problem.code && operation == protocol.OperationCreatePool:
+		response.Code = protocol.CodePoolDeleted
 	case slices.ContainsFunc(refusals[:], func(known refusal) bool { return known.problem != nil && known.problem.code == body.Code }):
 		return nil, false, nil
 	case body.Code != "":

@@ -260,3 +260,26 @@ func TestRestartedTTLBeginsWhenTheSettlementEnds(t *testing.T) {
 	scenario.RunFor(ttl - 500*time.Millisecond)
 	scenario.expectOrder(hold.ID, protocol.StateHeld, 2)
 }
+
+func TestRefusalsProveTheStateOfAHold(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 3, false)
+	scenario.replaceSite(lostSite)
+	expired, confirmed := makeHold(scenario.MakeID(lostSite), 2, time.Hour), makeHold(scenario.MakeID(lostSite), 2, time.Hour)
+	scenario.settle(makeFile(
+		makeLine(expired, nil), makeLine(protocol.Request{Operation: protocol.OperationConfirm, ID: expired.ID}, &protocol.Response{Code: protocol.CodeExpired}),
+		makeLine(confirmed, nil), makeLine(protocol.Request{Operation: protocol.OperationCancel, ID: confirmed.ID, IfHeld: true}, &protocol.Response{Code: protocol.CodeConfirmed}),
+	))
+	scenario.expectOrder(expired.ID, protocol.StateExpired, 0)
+	scenario.expectOrder(confirmed.ID, protocol.StateConfirmed, 2)
+}
+
+func TestLaterRefusalProvesAnUnansweredDeletion(t *testing.T) {
+	scenario, _, restoreDisks := newFridayOrder(t, 1)
+	scenario.expectCode(protocol.CodeOK, 0, makeForcedDeletion("friday"))
+	scenario.rollBackSite(restoreDisks)
+	scenario.settle(makeFile(makeUnansweredCall(makeForcedDeletion(showPool)), makeUnansweredCall(makeForcedDeletion("friday")),
+		makeLine(makeForcedDeletion("friday"), &protocol.Response{Code: protocol.CodePoolNotFound})))
+	scenario.expectCode(protocol.CodePoolNotFound, 0, makePoolGrant(scenario.MakeID(0), "friday", 1))
+	scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeID(0), 1))
+}
