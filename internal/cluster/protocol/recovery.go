@@ -159,8 +159,8 @@ type RecoveryPool struct {
 	LimitVersion               uint64
 	OverdraftSites             SiteSet
 	Sale                       *Sale
-	// MayBeCompacted is set at a frozen shard if the event retention of the deleted pool has ended, so its records may be gone.
-	MayBeCompacted bool
+	// CompactedPurgeMillis is the Unix time of a purge that a frozen shard has inherited, if the pool's records may be gone since.
+	CompactedPurgeMillis int64
 }
 
 // Settlement is what a shard must know of a pool before it, or any other, is activated.
@@ -204,7 +204,7 @@ type Import struct {
 	DeletedPools []string
 	// ContinuesRecord applies Calls to a record whose pools are all deleted, because an amendment may have added another.
 	ContinuesRecord bool
-	// MayBeCompacted is set if any RecoveryPool of the shard has it.
+	// MayBeCompacted is set if the shard has reported any RecoveryPool.CompactedPurgeMillis.
 	MayBeCompacted bool
 	// PossibleChannels are those that a token may have added to a grant request without one.
 	PossibleChannels []string

@@ -815,7 +815,7 @@ func (z *RecoveryPool) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.MayBeCompacted)
+	o = msgp.AppendInt64(o, z.CompactedPurgeMillis)
 	return
 }
 
@@ -923,9 +923,9 @@ func (z *RecoveryPool) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.MayBeCompacted, bts, err = msgp.ReadBoolBytes(bts)
+		z.CompactedPurgeMillis, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "MayBeCompacted")
+			err = msgp.WrapError(err, "CompactedPurgeMillis")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -951,7 +951,7 @@ func (z *RecoveryPool) Msgsize() (s int) {
 	} else {
 		s += z.Sale.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.Int64Size
 	return
 }
 

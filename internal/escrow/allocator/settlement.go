@@ -112,8 +112,9 @@ func (settler *settler) readPools(cursor string, report *protocol.RecoveryReport
 			part.LacksCreation = !hasCreation && !settler.recordError(err)
 		}
 		if settler.ledger.IsFrozen() && row.IsDeleted {
-			isExpired, err := settler.ledger.WasPurgedBefore(account.Name, settler.now.WallMillis-settler.Cluster.EventRetention.Milliseconds())
-			part.MayBeCompacted = !settler.recordError(err) && isExpired
+			var err error
+			part.CompactedPurgeMillis, err = settler.ledger.GetCompactedPurgeTime(account.Name, settler.Cluster.EventRetention)
+			settler.recordError(err)
 		}
 		report.Pools = append(report.Pools, part)
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
@@ -58,10 +59,14 @@ func (current *importer) markReuse() error {
 	return nil
 }
 
-// WasPurgedBefore reports whether the shard, or a predecessor, has purged pool by the Unix time timeMillis.
-func (ledger *Ledger) WasPurgedBefore(pool string, timeMillis int64) (bool, error) {
+// GetCompactedPurgeTime returns the Unix time of an inherited purge of pool whose event retention has ended, or else 0.
+func (ledger *Ledger) GetCompactedPurgeTime(pool string, retention time.Duration) (timeMillis int64, err error) {
 	header, _, _, err := ledger.readRecord(purgeRecordPrefix + pool)
-	return header.isPresent && header.timeMillis <= timeMillis, err
+	isInherited := header.timeMillis <= ledger.identity.KnownUntilMillis || len(ledger.identity.LogStarts) > 1 // After an unsettled loss, that time is the earlier one's.
+	if isInherited && header.timeMillis+retention.Milliseconds() <= ledger.wallMillis {
+		timeMillis = header.timeMillis
+	}
+	return timeMillis, err
 }
 
 func (current *importer) probeUses() (err error) {

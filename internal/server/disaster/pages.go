@@ -51,7 +51,7 @@ func (s *settlement) exchangeImports(imports []*plannedImport, isDryRun bool) er
 		byShard := map[topology.ShardID][]importPage{}
 		for _, planned := range imports {
 			s.addLineages(planned)
-			planned.MayBeCompacted = s.mayBeCompacted[planned.shard]
+			planned.MayBeCompacted = s.deletions[planned.shard] != nil && len(s.deletions[planned.shard].compactedPools) > 0
 			byShard[planned.shard] = append(byShard[planned.shard], planned.splitIntoPages()...)
 		}
 		err := sendInPages(s.Coordinator, byShard, addPage, func(pages []importPage, report *protocol.RecoveryReport) error {

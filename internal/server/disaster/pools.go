@@ -56,7 +56,7 @@ func (s *settlement) listPools() (pools []*poolSum) {
 
 // pollShards replaces the sums. No consistent cut is needed, because only a fence, an import and a settlement change a retired counter.
 func (s *settlement) pollShards() error {
-	s.pools, s.mayBeCompacted, s.hasTombstone = map[string]*poolSum{}, map[topology.ShardID]bool{}, map[topology.ShardID]bool{}
+	s.pools, s.deletions = map[string]*poolSum{}, map[topology.ShardID]*shardDeletions{}
 	err := s.runTasks(makeTasks(s.Cluster.ListShards(), protocol.RecoveryStepReadPools, func(current *task, report *protocol.RecoveryReport) error {
 		for index := range report.Pools {
 			s.addPart(current.shard, report.Phase, &report.Pools[index])
@@ -66,6 +66,7 @@ func (s *settlement) pollShards() error {
 	}))
 	if err = cmp.Or(err, s.addRecordedPools()); err == nil {
 		s.addRecordedSales()
+		s.locateCompactedDeletions()
 	}
 	return err
 }
@@ -158,7 +159,7 @@ func (s *settlement) addPart(shard topology.ShardID, phase protocol.RecoveryPhas
 	pool := s.getPool(part.Pool)
 	if pool.parent = cmp.Or(pool.parent, protocol.GetParent(part.Sale.GetAncestors())); part.IsDeleted {
 		pool.IsDeleted, pool.tombstoneShards = true, append(pool.tombstoneShards, shard)
-		s.mayBeCompacted[shard], s.hasTombstone[shard] = s.mayBeCompacted[shard] || part.MayBeCompacted, true
+		s.addTombstone(shard, part)
 		return
 	}
 	pool.isKnown, pool.allocated, pool.quarantined = true, pool.allocated+part.Allocated, pool.quarantined+part.RetiredUnits

@@ -51,8 +51,8 @@ type settlement struct {
 	// frozenShards is in ascending order.
 	frozenShards []topology.ShardID
 	pools        map[string]*poolSum
-	// mayBeCompacted is as in protocol.Import, and hasTombstone says that any pool is deleted at the shard.
-	mayBeCompacted, hasTombstone map[topology.ShardID]bool
+	// deletions has an element for each shard with a tombstone.
+	deletions map[topology.ShardID]*shardDeletions
 	// hasPendingWrite holds the ids whose confirm or extension got no response.
 	hasPendingWrite map[string]bool
 	result          SettleResult

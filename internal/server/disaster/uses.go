@@ -175,7 +175,7 @@ func (trace *useTrace) assignCall(use *idUse, index int, call *RecordedCall) (is
 	case len(trace.earlierPools) == 0 && followsAttempt:
 		return true, false
 	case len(trace.earlierPools) == 0:
-		return trace.assignEarlyCall(index, call)
+		return trace.assignEarlyCall(use, index, call)
 	case call.LineNumber < deletionLine || deletionLine == 0 && !followsAttempt:
 		return false, false
 	default:
@@ -186,15 +186,16 @@ func (trace *useTrace) assignCall(use *idUse, index int, call *RecordedCall) (is
 
 // assignEarlyCall takes a call that precedes every line of the grant, with no sign of an earlier use. The grant's response is
 // then that of a retry, unless the shard can have lost those signs.
-func (trace *useTrace) assignEarlyCall(index int, call *RecordedCall) (isSelected, isAmbiguous bool) {
+func (trace *useTrace) assignEarlyCall(use *idUse, index int, call *RecordedCall) (isSelected, isAmbiguous bool) {
 	leavesNoResult := call.Request.Operation == protocol.OperationConfirm || call.Request.Operation == protocol.OperationCancel
 	switch {
-	case !trace.hasTombstone[trace.home]:
+	case trace.deletions[trace.home] == nil:
 		return true, false
 	case index < len(trace.probe.IsSaved) && trace.probe.IsSaved[index]:
 		return false, false
 	default:
-		isAmbiguous = trace.mayBeCompacted[trace.home] || leavesNoResult && len(trace.probe.Pools) > 0
+		isAmbiguous = leavesNoResult && len(trace.probe.Pools) > 0 ||
+			trace.deletions[trace.home].mayHaveCompactedBetween(call.LineNumber, trace.calls[use.attemptIndex].LineNumber)
 		return !isAmbiguous, isAmbiguous
 	}
 }

@@ -283,3 +283,19 @@ func TestLaterRefusalProvesAnUnansweredDeletion(t *testing.T) {
 	scenario.expectCode(protocol.CodePoolNotFound, 0, makePoolGrant(scenario.MakeID(0), "friday", 1))
 	scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeID(0), 1))
 }
+
+func TestReleaseBeforeItsGrantIsAmbiguousOnlyAcrossACompactedDeletion(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
+	id := scenario.MakeID(0)
+	scenario.createPoolAt(0, "friday", 10)
+	scenario.expectCode(protocol.CodeOK, 0, makePoolGrant(scenario.MakeShardID(scenario.getHome(id)), "friday", 2))
+	deletion := scenario.recordWrite(0, makeForcedDeletion("friday"))
+	scenario.RunFor(witnessDelay)
+	scenario.replaceSite(0)
+	release, grant := makeLine(makeRelease(id, "refund", 1), nil), makeLine(makeGrant(id, 3), nil)
+	scenario.expectRefusedSettlement(makeFile(release, deletion, grant), "is ambiguous")
+	scenario.expectRefusedSettlement(makeFile(release, grant), "is ambiguous")
+	scenario.settle(makeFile(deletion, release, grant))
+	scenario.expectOrder(id, protocol.StateConfirmed, 2)
+}
