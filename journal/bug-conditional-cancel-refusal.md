@@ -6,7 +6,7 @@
 
 **Cause.** The response followed from the grant's current state, and nothing saved it.
 
-**Fix.** It is saved like any other refusal of a write. An older leader replays that record too, so it needs no gate.
+**Fix.** It is saved like any other refusal of a write. That starts with cluster version 9, since an older leader would replay the record after the pool's deletion too.
 
 **Failed attempt.** The first fix also replayed it after the pool's deletion, where the promise check rightly rejected a response that describes the grant (`TestRefusedConditionalCancelEndsWithItsPool`).
 
@@ -14,4 +14,4 @@
 
 **Test.** `TestNoCopyOfACallContradictsItsFinalResponse` failed before.
 
-**Checkers.** The promise check and the history checker modelled the old behaviour, and would have rejected the replay after a refund. Both now require the replay (`TestRefusedConditionalCancelMustBeReplayed`).
+**Checkers.** The promise check and the history checker modelled the old behaviour, and would have rejected the replay after a refund. Both now require the replay, the promise check from an upgrade's finalization on (`TestRefusedConditionalCancelMustBeReplayed`).

@@ -19,8 +19,10 @@ type call struct {
 	exportLines []record.Body
 	// page holds the body of a successful list or feed read.
 	page record.Page
-	// isBeforeUpgrade is set if an earlier release may have responded. Some of those saved no 404, no 422 and no 409 of a cancel.
+	// isBeforeUpgrade is set if an earlier release may have responded. Some of those saved no 404 and no 422.
 	isBeforeUpgrade bool
+	// isBeforeFinalization is set if the cluster may have had version 8, which saves no 409 of a cancel.
+	isBeforeFinalization bool
 }
 
 // getOutcome returns the outcome that the response shows for the call's id, or "".
@@ -54,8 +56,8 @@ func (call *call) showsCurrentState() bool { return call.showsRemaining() && !ca
 
 // isSaved reports whether every repeat of this write must get the same response.
 func (call *call) isSaved() bool {
-	return call.IsSuccess() || call.Status == http.StatusConflict && call.Operation != record.CancelIfHeld ||
-		(!call.isBeforeUpgrade || call.IsReplayed) && (call.Status == http.StatusConflict || call.Status == http.StatusNotFound || call.Status == http.StatusUnprocessableEntity)
+	return call.IsSuccess() || call.Status == http.StatusConflict && (call.Operation != record.CancelIfHeld || !call.isBeforeFinalization || call.IsReplayed) ||
+		(!call.isBeforeUpgrade || call.IsReplayed) && (call.Status == http.StatusNotFound || call.Status == http.StatusUnprocessableEntity)
 }
 
 // closesID reports whether the call is a write that found no grant, after which its id is never granted.

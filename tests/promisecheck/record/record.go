@@ -205,6 +205,8 @@ const (
 	Destruction EventKind = "destruction"
 	// Upgrade is the end of an older binary's part of the record.
 	Upgrade EventKind = "upgrade"
+	// Finalization is the successful command that ends a rolling upgrade.
+	Finalization EventKind = "finalization"
 )
 
 // Event is something that is known about the cluster from outside.

@@ -87,7 +87,12 @@ func (run *run) startOnBinary(binary, name string) {
 
 func (run *run) finalizeUpgrade() error {
 	run.logAction("finalize the upgrade")
-	return run.deployment.RunAdminCommand(run.getNode("fra-0"), "cluster", "finalize-upgrade")
+	startedAt := record.GetTime()
+	err := run.deployment.RunAdminCommand(run.getNode("fra-0"), "cluster", "finalize-upgrade")
+	if err == nil {
+		run.recorder.AddEvent(record.Finalization, startedAt, "")
+	}
+	return err
 }
 
 func (run *run) expectError(err error, fragment string) {
