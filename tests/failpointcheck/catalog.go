@@ -147,6 +147,8 @@ var failpoints = []entry{
 	{"witnesses_not_awaited", "replication/shard", "TestRoundEndsOnlyWithTheRequiredResponses"},
 	{"unresponsive_witness_skipped", "testing/sim", "TestRestoredWitnessesConfirmNothingWhileAnotherIsDown"},
 	{"unresponsive_witness_skipped", "testing/sim", "TestRestoredFirstSiteWaitsForTheAddedSiteDuringACut"},
+	{"standby_witness_gets_no_reports", "testing/sim", "TestDrainJustBeforeARestartLeavesEnoughRecords"},
+	{"demotion_not_announced", "replication/shard", "TestLeaderAnnouncesTheCommitOfItsOwnDemotion"},
 	{"unresponsive_spare_skipped", "testing/sim", "TestRestoredFormerVotersWaitForTheirReplacements"},
 	{"unresponsive_substitutes_skipped", "testing/sim", "TestWitnessesThatMissedTheirDrainConfirmNothing"},
 	{"witness_poll_without_nonce", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},

@@ -26,18 +26,24 @@ type WitnessSet struct {
 	// Substitutes may have been voters, or witnesses in another configuration. They can know the latest commit, so a poll
 	// asks them, but they count for no read quorum and get no reports.
 	Substitutes []topology.NodeID
-	// Late is the exception: those of the Substitutes in added sites, which get reports because Remote is empty.
+	// Late is an exception: those of the Substitutes in added sites, which get reports because Remote is empty.
 	Late []topology.NodeID
+	// Standby also gets reports while Remote is empty: the Substitutes that the drain of one node would add to Local.
+	Standby []topology.NodeID
 }
 
 // SelectLocalWitnesses returns the witnesses in the shard's own site.
 func SelectLocalWitnesses(cluster *topology.Cluster, shard topology.ShardID) []topology.NodeID {
+	return selectLocalWitnesses(cluster, shard, func(id topology.NodeID) bool { return cluster.GetNode(id).Drained })
+}
+
+func selectLocalWitnesses(cluster *topology.Cluster, shard topology.ShardID, isDrained func(topology.NodeID) bool) []topology.NodeID {
 	// Initial nodes precede spares, so that no node is a witness of every shard. The first node of each host precedes any
 	// second one, and drained nodes come last.
 	local := slices.DeleteFunc(listInitialNodesFirst(cluster, shard, shard.GetSiteIndex()), func(id topology.NodeID) bool { return cluster.GetNode(id).IsRemoved() })
 	hostCounts, ranks := map[string]int{}, map[topology.NodeID]int{}
 	for _, id := range local {
-		if node := cluster.GetNode(id); node.Drained {
+		if node := cluster.GetNode(id); isDrained(id) {
 			ranks[id] = len(local)
 		} else {
 			ranks[id] = hostCounts[node.Host]
@@ -75,7 +81,24 @@ func SelectWitnesses(cluster *topology.Cluster, shard topology.ShardID, self top
 			}
 		}
 	}
+	if len(selected.Remote) == 0 && !failpoint.IsEnabled("standby_witness_gets_no_reports") {
+		selected.Standby = slices.DeleteFunc(selectStandbyWitnesses(cluster, shard), func(id topology.NodeID) bool { return id == self })
+	}
 	return selected
+}
+
+// selectStandbyWitnesses lets a drain take effect while the shard is stopped. A drained local witness cannot pass its
+// record on, since it may have been restored with the voters.
+func selectStandbyWitnesses(cluster *topology.Cluster, shard topology.ShardID) (standby []topology.NodeID) {
+	current := SelectLocalWitnesses(cluster, shard)
+	for _, drained := range current {
+		for _, id := range selectLocalWitnesses(cluster, shard, func(id topology.NodeID) bool { return id == drained || cluster.GetNode(id).Drained }) {
+			if !slices.Contains(current, id) && !slices.Contains(standby, id) {
+				standby = append(standby, id)
+			}
+		}
+	}
+	return standby
 }
 
 // selectLateWitnesses returns none unless the shard began in a cluster of one site, and so has no remote witness.
@@ -130,6 +153,7 @@ func (set WitnessSet) ExcludeVoters(voters []group.MemberID) WitnessSet {
 
 func (set WitnessSet) excludeLocal(isExcluded func(topology.NodeID) bool) WitnessSet {
 	set.Local = slices.DeleteFunc(slices.Clone(set.Local), isExcluded)
+	set.Standby = slices.DeleteFunc(slices.Clone(set.Standby), isExcluded)
 	return set
 }
 

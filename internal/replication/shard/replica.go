@@ -3,6 +3,7 @@ package shard
 import (
 	"log/slog"
 
+	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/escrowd/escrowd/internal/replication/raftnode"
@@ -227,6 +228,10 @@ func (r *replica) applyMembershipChange(logEntry raftnode.Entry) {
 		"outgoing_voters", r.manager.listNames(group.ListNodes(next.Outgoing)), "learners", r.manager.listNames(group.ListNodes(next.Learners)))
 	r.manager.counters.MembershipChanges++
 	r.writeLogRecord(nil) // Saves the commit index, so that a restart does not wait for a former voter.
+	if !next.HasVoter(r.id) && !failpoint.IsEnabled("demotion_not_announced") {
+		// A leader steps down now. Without this heartbeat, the remaining voters would each need an election timeout to learn of the commit.
+		r.raft.Tick()
+	}
 	r.raft.AdoptChange(logEntry)
 }
 

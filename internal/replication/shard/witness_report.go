@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -45,7 +46,8 @@ func (s *supervisor) reportToWitnesses() {
 	if isRefresh {
 		reporter.nextRefresh = r.manager.clock + reportInterval*time.Duration(max(1, len(r.recovery.Witnesses.Remote)/idleReportsPerInterval))
 	}
-	for _, node := range append(s.getWitnesses().ListAll(), r.recovery.Witnesses.Late...) {
+	witnesses := s.getWitnesses()
+	for _, node := range slices.Concat(witnesses.ListAll(), witnesses.Late, witnesses.Standby) {
 		isBehind := reporter.savedIndexes[node] < r.state.applied.Index
 		if isBehind {
 			reporter.nextReport = r.manager.clock + reportInterval
