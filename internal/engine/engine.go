@@ -34,6 +34,8 @@ type Config struct {
 	// OpenWatermarks and AreWatermarksRestorable are described in shard.Config.
 	OpenWatermarks          func(shard.WatermarkFile) ([]byte, error)
 	AreWatermarksRestorable bool
+	// MachineID is described in shard.Config.
+	MachineID string
 	// DiskWrittenAt is the time of the last write to FS before this process started, or zero.
 	DiskWrittenAt time.Time
 	// Send transmits a packet, which is valid only during the call.
@@ -99,7 +101,7 @@ func New(config Config) (*Engine, error) {
 		return nil, err
 	}
 	engine.replicas, err = shard.NewReplicaManager(shard.Config{
-		Cluster: config.Cluster, Node: config.Node, FS: config.FS, Executor: config.Executor,
+		Cluster: config.Cluster, Node: config.Node, FS: config.FS, Executor: config.Executor, MachineID: config.MachineID,
 		Random: config.Random, Logger: config.Logger, Send: engine.packets.addReplication, Tuning: config.Tuning,
 		OpenWatermarks: config.OpenWatermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
 		Retention: ledger.Retention{}, AreWatermarksRestorable: config.AreWatermarksRestorable, GetClusterVersion: engine.GetClusterVersion,

@@ -149,6 +149,8 @@ var failpoints = []entry{
 	{"unresponsive_witness_skipped", "testing/sim", "TestRestoredFirstSiteWaitsForTheAddedSiteDuringACut"},
 	{"standby_witness_gets_no_reports", "testing/sim", "TestDrainJustBeforeARestartLeavesEnoughRecords"},
 	{"demotion_not_announced", "replication/shard", "TestLeaderAnnouncesTheCommitOfItsOwnDemotion"},
+	{"vouch_ignores_move", "replication/shard", "TestVouchForAMovedDiskSkipsNoVoter"},
+	{"vouch_ignores_move", "replication/shard", "TestVouchForMovedCopiesNeedsAWitness"},
 	{"unresponsive_spare_skipped", "testing/sim", "TestRestoredFormerVotersWaitForTheirReplacements"},
 	{"unresponsive_substitutes_skipped", "testing/sim", "TestWitnessesThatMissedTheirDrainConfirmNothing"},
 	{"witness_poll_without_nonce", "replication/shard", "TestWitnessesHaltARestoredShardAfterReboots"},

@@ -59,6 +59,8 @@ func (s *State) DescribeWait() string {
 	if s.CheckVouch() == nil {
 		description += fmt.Sprintf(", or run `escrowd cluster vouch --site %s`, which can oversell if a disk was wiped, restored or damaged",
 			s.Replica.GetCluster().Sites[s.Shard.GetSiteIndex()].Name)
+	} else if err := s.checkVouchAfterMove(); err != nil {
+		description += "; a vouch is refused: " + err.Error()
 	}
 	return description
 }

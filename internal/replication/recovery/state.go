@@ -67,6 +67,9 @@ type State struct {
 	Runs      group.RunTable
 	Witnesses WitnessSet
 
+	// HasMoved means that the disk last recovered on another machine.
+	HasMoved bool
+
 	// RunID is the run that this process has continued or begun.
 	RunID uint64
 	// DiskRunID is the last run that has ended its poll on this disk. It is saved with the runs.

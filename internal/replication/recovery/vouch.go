@@ -44,7 +44,7 @@ func (s *State) CheckVouch() error {
 	case slices.ContainsFunc(s.listMembershipsKnownTo(s.IsResponding), func(known group.Membership) bool { return !known.HasQuorum(s.hasVouchableLog) }):
 		return errors.New("most of the responding voters have empty disks; if their directories are lost, run `escrowd cluster recover`")
 	}
-	return nil
+	return s.checkVouchAfterMove()
 }
 
 // IsRunUnannounced reports whether this run is new, and a voter may not have heard of it.

@@ -60,6 +60,8 @@ type ReplicaManager struct {
 	tickDueAt     time.Duration // nextTick as a value of now.
 
 	watermarkFiles map[WatermarkFile][]byte
+	// isMachineIDUnsaved is set while machineFileName differs from Config.MachineID.
+	isMachineIDUnsaved bool
 	// creationStates holds the responses to Bootstrap.
 	creationStates map[topology.ShardID]creationState
 	// pongTimes holds the clock value at which each node last responded a ping.
@@ -91,7 +93,7 @@ func NewReplicaManager(config Config) (*ReplicaManager, error) {
 	if err := m.loadDirectory(); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
-	if err := errors.Join(m.dropRetiredWitnessRecords(), m.loadRetiredLogs()); err != nil {
+	if err := errors.Join(m.dropRetiredWitnessRecords(), m.loadRetiredLogs(), m.detectMove()); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
 	for _, r := range m.replicas {
@@ -208,6 +210,7 @@ func (m *ReplicaManager) Advance(now time.Duration) error {
 		}
 	}
 	m.advanceMarks()
+	m.saveMachineID()
 	m.advanceQuarantine()
 	m.advanceCheckpoints()
 	m.advanceCompaction(isTick)

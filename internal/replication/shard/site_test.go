@@ -55,6 +55,8 @@ type event struct {
 
 // testNode is one machine. Its process is running if manager is not nil.
 type testNode struct {
+	machineID string
+
 	areWatermarksRestorable bool
 
 	site                       *testSite
@@ -258,7 +260,7 @@ func (n *testNode) getConfig() Config {
 	return Config{
 		GetClusterVersion: func() protocol.Version { return protocol.SupportedVersions.Max },
 		Cluster:           s.cluster, Node: n.id, FS: fs, Executor: n, Random: s.random, Tuning: s.tuning,
-		OpenWatermarks: n.watermarks.Open, AreWatermarksRestorable: n.areWatermarksRestorable,
+		OpenWatermarks: n.watermarks.Open, AreWatermarksRestorable: n.areWatermarksRestorable, MachineID: n.machineID,
 		ReadIncarnation: readTestIncarnation, RankRow: rankTestRow, Retention: testRetention{},
 		Logger: slog.New(handler).With("node", n.id),
 		Send:   func(to topology.NodeID, message []byte) { s.send(n.id, to, message) },

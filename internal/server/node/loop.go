@@ -26,7 +26,7 @@ func (node *Node) openEngine() (err error) {
 	node.engine, err = engine.New(engine.Config{
 		DiskWrittenAt: loadLastWriteTime(node.directory, node.config.DataDirectory),
 
-		Cluster: node.GetCluster(), Node: node.config.Node, FS: node.directory, Executor: node.executor,
+		Cluster: node.GetCluster(), Node: node.config.Node, FS: node.directory, Executor: node.executor, MachineID: readMachineID(),
 		OpenWatermarks: node.openWatermarkFile, AreWatermarksRestorable: !disk.IsInMemory(node.config.WatermarkDirectory),
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: node.config.Logger,
 		Send:     node.sendPacket,
