@@ -9,9 +9,10 @@ These three seeds broke a promise of progress. None had shown a lost write, an o
 | `d54ec3c0`; 310695; `raft` | After a vouch, a shard had a leader, two healthy voters and a learner, and committed nothing for 2 s |
 | `9e7d1376`; 400427; `mixed` | Three voters waited for two witnesses, of which at least one was down, where the oracle counted a quorum |
 
-Whether they came with [the witnesses' record of a vouch](bug-reverted-move-after-a-vouch.md) is unknown.
+The second and the third have since been fixed: [an unannounced demotion](bug-unannounced-demotion.md) and [a drain before a restart](bug-drain-before-a-restart.md).
+Whether the first came with [the witnesses' record of a vouch](bug-reverted-move-after-a-vouch.md) is unknown.
 
 The promise check's `site-lost-after-cut`, with seed 902117 on `9e7d1376`, saw a complete status with 2 allocated units where it expected 0, between `recover` and `settle`.
 The probable cause is a release that the destroyed site had acknowledged during the cut. That loss is documented, but the status should not be complete.
 
-A model review reproduced that the first site of a grown cluster resumes on snapshots during a cut, and loses writes. Its test failed in its setup and was removed, so that documented loss has no test.
+A model review reproduced that the first site of a grown cluster resumes on snapshots during a cut, and loses writes. Its test failed in its setup and was removed, until [the loss was fixed](bug-first-site-ignores-added-site.md).

@@ -125,6 +125,7 @@ func (scenario *scenario) drainLocalWitnessesDuringOutage() {
 	scenario.stopAndBackUp((*Simulator).Kill, initialVoters)
 	scenario.Drain(3)
 	scenario.Drain(4)
+	scenario.Drain(6)
 	scenario.Kill(5)
 	scenario.startNodes(initialVoters)
 }

@@ -49,6 +49,7 @@ func TestAssumptionVolumeRestoreAfterACut(t *testing.T) {
 }
 
 // The vouch lets node 0 serve on its new machine although node 1 has not heard of that run, and there is no witness.
+// Simulated machines have no id, which would reveal the move.
 func TestAssumptionRevertedMoveAfterAVouch(t *testing.T) {
 	expectScenarioFailure(t, lossSymptom, []int{3}, func(scenario *scenario) {
 		scenario.Kill(1)
@@ -204,11 +205,11 @@ func TestKnownBugOnlyRecordIsOnADrainedNode(t *testing.T) {
 	})
 }
 
-// Nodes 8 and 9 succeed the drained witnesses while no leader reports, so two of five respond with a record.
+// Three witnesses are drained while no leader reports. Only one successor has had reports, so two of four respond with a record.
 func TestKnownBugDrainedLocalWitnessesPassNoRecordOn(t *testing.T) {
 	expectScenarioFailure(t, "waiting for witnesses=[s0-5]", []int{10}, func(scenario *scenario) {
 		scenario.drainLocalWitnessesDuringOutage()
-		scenario.WaitForCommits("every voter runs on an intact disk, and four other running nodes have a record", 0)
+		scenario.WaitForCommits("every voter runs on an intact disk, and five other running nodes have a record", 0)
 	})
 }
 
