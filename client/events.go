@@ -8,13 +8,15 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/escrowd/escrowd/api"
 )
 
 const eventsPath = "/v1/events"
 
 // EventQuery selects a page of one site's event feed.
 type EventQuery struct {
-	// Site defaults to GetPreferredSite.
+	// Site defaults to that of the first endpoint.
 	Site string
 	// Cursor is the NextCursor of the previous page, or "" for the beginning.
 	Cursor string
@@ -27,7 +29,24 @@ type EventQuery struct {
 // ReadEvents returns the events that follow query.Cursor. A consumer that stores NextCursor in the same transaction
 // as the page's effects sees each event exactly once.
 func (client *Client) ReadEvents(ctx context.Context, query EventQuery) (EventPage, error) {
-	parameters := url.Values{"site": {cmp.Or(query.Site, client.GetPreferredSite())}, "wait_ms": {strconv.FormatInt(query.WaitTime.Milliseconds(), 10)}}
+	if query.Cursor != api.CursorNow || query.WaitTime == 0 {
+		return client.readEventPage(ctx, query)
+	}
+	// A long poll that moves to another node must not start at a later end.
+	page, err := client.readEventPage(ctx, EventQuery{Site: query.Site, Cursor: query.Cursor, Limit: query.Limit})
+	if err != nil || len(page.Events) > 0 {
+		return page, err
+	}
+	query.Cursor = page.NextCursor
+	return client.readEventPage(ctx, query)
+}
+
+func (client *Client) readEventPage(ctx context.Context, query EventQuery) (EventPage, error) {
+	parameters := url.Values{"wait_ms": {strconv.FormatInt(query.WaitTime.Milliseconds(), 10)}}
+	// A sole proxy or balancer knows its site. The node that has responded through a proxy can be of another.
+	if query.Site != "" || len(client.endpoints) > 1 || len(client.router.balancerLinks) == 0 {
+		parameters.Set("site", cmp.Or(query.Site, client.GetPreferredSite()))
+	}
 	if query.Cursor != "" {
 		parameters.Set("cursor", query.Cursor)
 	}

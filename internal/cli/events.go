@@ -55,7 +55,7 @@ func (printer *eventPrinter) printEvents(_ context.Context, remote *remote, _ []
 		if err == nil {
 			err = printer.printPage(remote.command, &page)
 		}
-		if len(page.Events) > 0 || page.Complete || page.NextCursor != printer.query.Cursor {
+		if page.Complete || len(page.Events) == printer.query.Limit { // The other shards' events are no progress of a stopped one.
 			progressAt = time.Now()
 		} else if err == nil && time.Since(progressAt) >= printer.flags.timeout {
 			err, progressAt = errIncomplete, time.Now()

@@ -10,7 +10,7 @@ import (
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
-// The feed reads only committed records, which no later leader changes, so it needs no log entry.
+// The feed reads only committed records, which no later leader changes, so a page needs no log entry.
 
 const (
 	// eventScanBytes is the part of the record log that one request reads at most.
@@ -34,7 +34,8 @@ func (engine *Engine) readEvents(leader *leader, caller allocator.Caller, query 
 		page.HasMore = ledger.GetEventOffset(page.NextPosition) < length
 		respond(&protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Events: page, MapVersion: mapVersion}})
 	}
-	if query.Position == protocol.EndPosition {
+	if query.Position == protocol.EndPosition { // A deposed leader's end would be in the past.
+		respond = func(response *protocol.Response) { leader.RespondAfterCommit(caller, response) }
 		respondWithPage(&protocol.EventPage{NextPosition: logStarts.GetEndPosition(length)}, nil)
 		return
 	}

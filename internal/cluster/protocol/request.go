@@ -374,6 +374,8 @@ type PoolCounters struct {
 	// Placement is the placement call in force, or nil.
 	Placement *SaleCall
 	Parent    string
+	// HasFrozenShard is set if the shard awaits its settlement, so that it may lack acknowledged writes.
+	HasFrozenShard bool
 }
 
 // RecentCreditInterval exceeds the usual time between the first and the last reading in a sum of PoolCounters.

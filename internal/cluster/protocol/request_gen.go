@@ -846,8 +846,8 @@ func (z Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Decreased)
@@ -890,6 +890,7 @@ func (z *PoolCounters) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.Parent)
+	o = msgp.AppendBool(o, z.HasFrozenShard)
 	return
 }
 
@@ -1120,6 +1121,14 @@ func (z *PoolCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasFrozenShard, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFrozenShard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1140,7 +1149,7 @@ func (z *PoolCounters) Msgsize() (s int) {
 	} else {
 		s += z.Placement.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Parent)
+	s += msgp.StringPrefixSize + len(z.Parent) + msgp.BoolSize
 	return
 }
 

@@ -59,7 +59,7 @@ func (reporter *reporter) executeReadPools(current *call) {
 
 func (reporter *reporter) describePool(account *ledger.Pool, includeLinks bool) protocol.PoolCounters {
 	now, counters := reporter.now.Monotonic, account.GetCounters(includeLinks)
-	counters.KnownLimit = account.DescribeLimit(reporter.shard)
+	counters.KnownLimit, counters.HasFrozenShard = account.DescribeLimit(reporter.shard), account.IsFrozen()
 	counters.HasRecentCredit = reporter.isRecent(max(account.CreditedAt, reporter.termStartedAt))
 	counters.HadDetachedHandoff = counters.HasDetachedHandoff ||
 		account.GetRow().DetachedCount > 0 && reporter.isRecent(max(account.SettledAt, reporter.termStartedAt))
@@ -80,6 +80,13 @@ func (reporter *reporter) executeListGrants(current *call) {
 		report.NextCursor = account.GetRow().LastGrantID
 	}
 	for current.partialPage = report; report.NextCursor != "" && len(report.Grants) < grantsPerPage; isLoaded = false {
+		if reporter.ledger.GetCartReleases()[report.NextCursor] != nil { // The record is partly returned.
+			if len(report.Grants) > 0 {
+				break
+			}
+			reporter.waitForReturn(current, report.NextCursor)
+			return
+		}
 		if !isLoaded && reporter.loader.deferCall(report.NextCursor, current) {
 			return
 		}
@@ -99,4 +106,13 @@ func (reporter *reporter) executeListGrants(current *call) {
 		}
 	}
 	reporter.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: report})
+}
+
+// waitForReturn blocks a page behind the call that returns the items of id, like a read of that id.
+func (reporter *reporter) waitForReturn(current *call, id string) {
+	if owner := reporter.calls.parkedByID[id]; owner != nil {
+		reporter.calls.addBlockedCall(owner, current)
+	} else { // The return waits for a slot.
+		reporter.calls.completeWithCode(current, protocol.CodeOverloaded)
+	}
 }

@@ -65,7 +65,7 @@ func NewFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*Pro
 	front.acceptBarrier, front.barrierErr = acceptBarrier, errors.Join(roundErr, acceptErr)
 	front.queue = admission.NewQueue(func(class admission.Class) int { return front.getRoom(class) }, roundBarrier.WaitForPoller)
 	front.http = &fasthttp.Server{
-		Handler:        supportHTTP10(front.limitConnections(handleRequest)),
+		Handler:        closeAfterUndeclaredBody(supportHTTP10(front.limitConnections(handleRequest))),
 		ErrorHandler:   front.handleReadError,
 		ConnState:      front.trackConnection,
 		Logger:         redactingLogger{logger},

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/valyala/fasthttp"
+
 	"github.com/escrowd/escrowd/internal/base/pathname"
 )
 
@@ -58,6 +60,17 @@ func (exchange *Exchange) checkFraming(route *Route) (err error) {
 		closeAfterResponse(exchange.http) // The body must not be read as the next request.
 	}
 	return err
+}
+
+// closeAfterUndeclaredBody keeps such a body from being read as the next request, also if no handler has checked the framing.
+func closeAfterUndeclaredBody(handleRequest fasthttp.RequestHandler) fasthttp.RequestHandler {
+	return func(request *fasthttp.RequestCtx) {
+		if request.Request.Header.ContentLength() <= 0 {
+			// checkFraming closes the connection. The route's own check, if it is reached, reports the error.
+			_ = (&Exchange{http: request}).checkFraming(&Route{HasBody: request.IsPost() || request.IsPut()})
+		}
+		handleRequest(request)
+	}
 }
 
 // findRawHeader finds a header that fasthttp removes or adds while it parses a request.

@@ -110,9 +110,7 @@ func (writer *PoolListWriter) makeBody(filter poolview.PoolFilter, notBefore tim
 	content := writer.unsentContents[hash]
 	writer.mutex.Unlock()
 	if content == nil || !bytes.Equal(content.plain, plain) {
-		content = &listContent{plain: plain, hash: hash, getGzip: sync.OnceValue(func() []byte {
-			return fasthttp.AppendGzipBytesLevel(nil, plain, fasthttp.CompressBestSpeed)
-		})}
+		content = &listContent{plain: plain, hash: hash, getGzip: sync.OnceValue(func() []byte { return compressBody(plain) })}
 	}
 	return &listBody{page, content}
 }

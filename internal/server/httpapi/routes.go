@@ -190,6 +190,14 @@ func (front *Frontend) rejectUnrouted(exchange *Exchange, method, path []byte) {
 	front.Reject(exchange, problemMethodNotAllowed, fmt.Sprintf("method=%s is not allowed: expected %s", formatExcerpt(method), allowed))
 }
 
+// GetQuery returns the parameters that FormatTarget encodes. The caller may change them.
+func (exchange *Exchange) GetQuery() url.Values {
+	if exchange.query == nil {
+		exchange.query = url.Values{}
+	}
+	return exchange.query
+}
+
 // FormatTarget encodes the path again, because net/http would decode the slashes of one that has other raw bytes.
 func (exchange *Exchange) FormatTarget(route *Route) string {
 	parameter, query := exchange.parameter, url.Values{}

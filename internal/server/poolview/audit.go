@@ -158,7 +158,9 @@ func makeAudit(sum *poolSum) Audit {
 	totals := &audit.Totals
 	totals.Limit = getLimit(totals, audit.Complete)
 	totals.Quarantined = getQuarantined(totals, audit.Complete)
-	audit.Complete = audit.Complete && !totals.HasDetachedHandoff
+	// Before a settlement, only quarantined units tell a reader that the other figures are provisional.
+	isUnsettled := totals.Quarantined < 0 || totals.Quarantined == 0 && totals.HasFrozenShard
+	audit.Complete = audit.Complete && !totals.HasDetachedHandoff && !isUnsettled
 	totals.Held = min(totals.Held, max(totals.Allocated, 0)) // A hold's home counts it until it learns that another shard has freed its units.
 	// These conditions hold at whichever instant each shard is read.
 	isConserved := !sum.HasInvalidShard && totals.Free+audit.InFlight+totals.Allocated+totals.Quarantined == totals.Limit

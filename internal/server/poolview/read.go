@@ -112,6 +112,7 @@ func addCounters(sum, counters protocol.PoolCounters) protocol.PoolCounters {
 		AttemptRate: sum.AttemptRate + counters.AttemptRate,
 		KnownLimit:  sum.KnownLimit.Merge(counters.KnownLimit),
 
+		HasFrozenShard:     sum.HasFrozenShard || counters.HasFrozenShard,
 		HasRecentCredit:    sum.HasRecentCredit || counters.HasRecentCredit,
 		HasDetachedHandoff: sum.HasDetachedHandoff || counters.HasDetachedHandoff,
 		HadDetachedHandoff: sum.HadDetachedHandoff || counters.HadDetachedHandoff,

@@ -89,6 +89,7 @@ func (reader rowReader) readRow(figures *protocol.PoolFigures, distribution *Dis
 		return protocol.CodeHomeUnreachable
 	}
 	sum.HasRecentCredit = sum.HasRecentCredit || covered.hasRecentTerm
+	sum.HasFrozenShard = covered.hasFrozenShard // Its lost commits may have changed any pool.
 	var currentFree int64
 	distribution.Sites = slices.Grow(distribution.Sites[:0], len(covered.sites))
 	for siteIndex := range covered.sites {
@@ -106,9 +107,6 @@ func (reader rowReader) readRow(figures *protocol.PoolFigures, distribution *Dis
 		distribution.Sites = append(distribution.Sites, share)
 	}
 	distribution.PoolStatus = makePoolStatus(sum, currentFree, reader.isComplete && hasOrigin, reader.now.Sub(reader.notBefore), reader.now.UnixMilli())
-	if distribution.Limit == 0 && covered.hasFrozenShard { // A frozen origin has opened the pool for a peer, but lacks its creation.
-		distribution.Complete = false
-	}
 	distribution.limitSharesToAvailable()
 	return protocol.CodeOK
 }
@@ -119,7 +117,7 @@ func (reader rowReader) readRow(figures *protocol.PoolFigures, distribution *Dis
 // currentFree is the part of sum.Free that is not stale.
 func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool, readDuration time.Duration, nowMillis int64) PoolStatus {
 	quarantined := getQuarantined(&sum, complete)
-	complete = complete && !sum.HadDetachedHandoff && quarantined == 0
+	complete = complete && !sum.HadDetachedHandoff && quarantined == 0 && !sum.HasFrozenShard
 	limit, allocated := max(getLimit(&sum, complete), 0), max(sum.Allocated, 0)
 	if isConsistent := complete && !sum.HasRecentCredit && readDuration < protocol.RecentCreditInterval; !isConsistent {
 		allocated = min(allocated, limit)

@@ -357,14 +357,14 @@ func TestFrozenShardMakesAbsenceUnknown(t *testing.T) {
 		cluster.setCounters(cluster.layout.GetOrigin("uncreated"), protocol.PoolCounters{Pool: "uncreated"})
 		view := cluster.newView(0)
 		expected := []PoolStatus{
-			{Name: "intact", Limit: 10, Available: 10, Complete: true}, {Name: "lost", Limit: 10, Available: 4},
+			{Name: "intact", Limit: 10, Available: 10}, {Name: "lost", Limit: 10, Available: 4},
 			{Name: "show", Limit: 10, Available: 3, Quarantined: 7}, {Name: "uncreated"},
 		}
 		if page := view.ListPools(PoolFilter{}); page.Complete || !slices.Equal(page.Pools, expected) {
 			t.Errorf("got page=%+v", page)
 		}
-		if !view.ListPools(PoolFilter{Names: []string{"intact"}}).Complete || view.ListPools(PoolFilter{Names: []string{"absent"}}).Complete {
-			t.Error("expected a list of names to be complete only if it has all of them")
+		if view.ListPools(PoolFilter{Names: []string{"intact"}}).Complete || view.ListPools(PoolFilter{Names: []string{"absent"}}).Complete {
+			t.Error("a list of names is complete, although the frozen shard may lack writes to any pool")
 		}
 		view.originLookups.SetBurst(0)
 		if _, code := view.GetPool("absent"); code != protocol.CodeHomeUnreachable {

@@ -1,9 +1,12 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/escrowd/escrowd/api"
+	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/server/rawio"
 )
@@ -29,7 +32,25 @@ func (relay *relay) handleEvents(exchange *httpapi.Exchange, route *httpapi.Rout
 		exchange.GetRequestCtx().SetConnectionClose() // Refused readers must not fill the connection limit either.
 		return
 	}
+	if err := relay.resolveEventQuery(exchange, upstream); err != nil {
+		exchange.WriteResult(relay.convertUpstreamError(convertClientError(err)))
+		return
+	}
 	relay.relayRequest(exchange, route, upstream)
+}
+
+// resolveEventQuery replaces what each node would resolve in its own way, since the request can move to another.
+func (relay *relay) resolveEventQuery(exchange *httpapi.Exchange, upstream *upstream) error {
+	connected, query := upstream.client.Load(), exchange.GetQuery()
+	query.Set("site", cmp.Or(query.Get("site"), connected.GetPreferredSite()))
+	if waitTime, _ := exchange.ParseWaitTime(); waitTime == 0 || query.Get("cursor") != api.CursorNow {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(relay.lifetime, relayTimeout)
+	defer cancel()
+	page, err := connected.ReadEvents(ctx, client.EventQuery{Site: query.Get("site"), Cursor: api.CursorNow, Limit: 1})
+	query.Set("cursor", page.NextCursor)
+	return err
 }
 
 // watchCaller calls handleClose once the caller has closed socket, unless stop is called first. A node can tell that a
