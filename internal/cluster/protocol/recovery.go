@@ -100,6 +100,8 @@ type RecoveryRequest struct {
 	// CompactedGeneration is that of the backup.
 	CompactedGeneration uint64
 	ImportVersion       uint32
+	// KnownUntilLimit accompanies RecoveryStepFinishLog.
+	KnownUntilLimit KnownUntilLimit
 }
 
 // RecoveryReport is the response to a RecoveryRequest.
@@ -133,6 +135,8 @@ type RecoveryReport struct {
 	ImportVersion uint32
 	// MaxClusterVersion accompanies Logs. It is 0 at a build that supports at most version 8.
 	MaxClusterVersion Version
+	// CopyAges accompanies Logs.
+	CopyAges []CopyAge
 }
 
 // StoredLog describes the committed record log of one incarnation, up to the end of a batch.

@@ -958,8 +958,8 @@ func (z *RecoveryPool) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendString(o, z.Problem)
 	o = msgp.AppendBool(o, z.IsFinal)
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
@@ -1032,6 +1032,14 @@ func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.ImportVersion)
 	o = msgp.AppendUint8(o, uint8(z.MaxClusterVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CopyAges)))
+	for za0008 := range z.CopyAges {
+		o, err = z.CopyAges[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyAges", za0008)
+			return
+		}
+	}
 	return
 }
 
@@ -1354,6 +1362,31 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyAges")
+			return
+		}
+		if zb0013 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.CopyAges) >= int(zb0013) {
+			z.CopyAges = (z.CopyAges)[:zb0013]
+		} else {
+			z.CopyAges = make([]CopyAge, zb0013)
+		}
+		for za0008 := range z.CopyAges {
+			bts, err = z.CopyAges[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopyAges", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1398,15 +1431,18 @@ func (z *RecoveryReport) Msgsize() (s int) {
 	for za0007 := range z.Raises {
 		s += z.Raises[za0007].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint8Size
+	s += msgp.Uint32Size + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0008 := range z.CopyAges {
+		s += z.CopyAges[za0008].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
 	o, err = z.Log.MarshalMsg(o)
@@ -1435,6 +1471,11 @@ func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.CompactedGeneration)
 	o = msgp.AppendUint32(o, z.ImportVersion)
+	o, err = z.KnownUntilLimit.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "KnownUntilLimit")
+		return
+	}
 	return
 }
 
@@ -1581,6 +1622,14 @@ func (z *RecoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.KnownUntilLimit.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownUntilLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1603,7 +1652,7 @@ func (z *RecoveryRequest) Msgsize() (s int) {
 	for za0002 := range z.Settlements {
 		s += z.Settlements[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint32Size
+	s += msgp.Uint64Size + msgp.Uint32Size + z.KnownUntilLimit.Msgsize()
 	return
 }
 

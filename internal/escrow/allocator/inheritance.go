@@ -54,16 +54,16 @@ func (inheritor *inheritor) appendChunk(chunk []byte, report *protocol.RecoveryR
 	inheritor.ledger.SetIdentity(identity)
 }
 
-func (inheritor *inheritor) finishCopy(source protocol.StoredLog, report *protocol.RecoveryReport) {
+func (inheritor *inheritor) finishCopy(request *protocol.RecoveryRequest, report *protocol.RecoveryReport) {
 	switch identity, copied := inheritor.ledger.GetIdentity(), inheritor.RecordLog.DescribeRecordLog(); {
 	case identity.Phase != protocol.PhaseCopying:
 	case identity.InheritedLength != copied.Length:
 		report.Problem = "the last chunk has not committed"
-	case copied.Length != source.Length: // The copy could end inside a batch.
-		report.Problem, report.IsFinal = fmt.Sprintf("the shard has copied length=%d, but the source has length=%d", copied.Length, source.Length), true
+	case copied.Length != request.Log.Length: // The copy could end inside a batch.
+		report.Problem, report.IsFinal = fmt.Sprintf("the shard has copied length=%d, but the source has length=%d", copied.Length, request.Log.Length), true
 	default:
 		inheritor.RecordLog.SetCopying(false)
-		inheritor.ledger.FinishCopy(copied.RecoveryNumber)
+		inheritor.ledger.FinishCopy(copied.RecoveryNumber, request.KnownUntilLimit)
 	}
 }
 

@@ -41,7 +41,7 @@ func (settler *settler) executeStep(current *call) {
 	case request.Step == protocol.RecoveryStepAppendLog:
 		settler.appendChunk(request.Chunk, report)
 	case request.Step == protocol.RecoveryStepFinishLog:
-		settler.finishCopy(request.Log, report)
+		settler.finishCopy(request, report)
 	case settler.ledger.GetPhase().IsInheriting():
 		report.Problem = "it has not inherited its records; repeat `escrowd cluster recover`"
 	default:

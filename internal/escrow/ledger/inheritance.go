@@ -48,8 +48,9 @@ func (pool *Pool) saveSaleRecord() {
 }
 
 // FinishCopy ends protocol.PhaseCopying with the first record of this incarnation.
-func (ledger *Ledger) FinishCopy(recoveryNumber uint32) {
-	ledger.store.PutRecord(startRecordPrefix, msgp.AppendUint32(nil, recoveryNumber))
+func (ledger *Ledger) FinishCopy(recoveryNumber uint32, limit protocol.KnownUntilLimit) {
+	value, _ := limit.MarshalMsg(msgp.AppendUint32(nil, recoveryNumber)) // Earlier builds read only the number.
+	ledger.store.PutRecord(startRecordPrefix, value)
 	ledger.SetPhase(protocol.PhaseIndexing)
 }
 
@@ -76,15 +77,17 @@ type inheritedEntry struct {
 	returnedItem *protocol.Event
 	// isPartial says that returnedItem belongs to a PartialReturn.
 	isPartial bool
-	// precedingMillis is the latest time of the page's earlier records.
+	// precedingMillis is the time of the page's previous record that has one. An earlier one may be from a clock that was ahead.
 	precedingMillis int64
+	// knownUntilLimit accompanies start.
+	knownUntilLimit protocol.KnownUntilLimit
 }
 
 // AddRecord takes the records in the order of the log.
 func (page *InheritedPage) AddRecord(stored recordlog.Record) error {
 	header, body, err := splitRecord(stored.Value)
 	entry := inheritedEntry{key: string(stored.Key), precedingMillis: page.knownUntilMillis}
-	switch page.knownUntilMillis = max(page.knownUntilMillis, header.timeMillis); {
+	switch page.knownUntilMillis = cmp.Or(header.timeMillis, page.knownUntilMillis); {
 	case err != nil:
 	case isOutcomeKey(entry.key) && len(body) > 0:
 		entry.record = &Record{}
@@ -105,7 +108,9 @@ func (page *InheritedPage) AddRecord(stored recordlog.Record) error {
 		entry.returnedItem = &protocol.Event{Type: header.eventType, Pool: string(pool), GrantID: entry.key[len(itemEventRecordPrefix):], ChangeID: string(header.changeID)}
 	case entry.key == startRecordPrefix:
 		entry.start = &LogStart{Offset: stored.Offset}
-		entry.start.RecoveryNumber, _, err = msgp.ReadUint32Bytes(body)
+		if entry.start.RecoveryNumber, body, err = msgp.ReadUint32Bytes(body); err == nil && len(body) > 0 {
+			_, err = entry.knownUntilLimit.UnmarshalMsg(body)
+		}
 	case entry.key != activationRecordPrefix:
 		return nil
 	}
@@ -137,6 +142,7 @@ func (ledger *Ledger) InheritPage(placement Placement, page *InheritedPage, endO
 			pool.Purge()
 		case entry.start != nil:
 			identity.advanceKnownUntil(entry.precedingMillis)
+			identity.KnownUntilMillis = entry.knownUntilLimit.LimitTime(identity.KnownUntilMillis)
 			identity.LogStarts, identity.HasUnsettledLoss = append(identity.LogStarts, *entry.start), true
 		case entry.key == activationRecordPrefix:
 			identity.HasUnsettledLoss = false
@@ -153,7 +159,7 @@ func (ledger *Ledger) InheritPage(placement Placement, page *InheritedPage, endO
 
 func (identity *Identity) advanceKnownUntil(timeMillis int64) {
 	if !identity.HasUnsettledLoss {
-		identity.KnownUntilMillis = max(identity.KnownUntilMillis, timeMillis)
+		identity.KnownUntilMillis = cmp.Or(timeMillis, identity.KnownUntilMillis)
 	}
 }
 

@@ -65,6 +65,8 @@ type heldCopy struct {
 	refreshAt        time.Duration
 	noticeAt         time.Duration
 	noticeCount      int
+	// completeAt, unless it is 0, is the arrival of the last synced update that reached the end of the leader's log.
+	completeAt time.Duration
 	// deferred waits for the end of isBusy, or for recordedSession.
 	deferred []func()
 }
@@ -106,7 +108,7 @@ func (h *Holder) findCopy(id protocol.CopyID) *heldCopy {
 }
 
 func (h *Holder) openCopy(held *heldCopy) {
-	held.isBusy = true
+	held.isBusy, held.completeAt = true, 0
 	h.config.OpenCopy(held.id, func(opened *Copy, err error) {
 		if held.Copy, held.isBusy, held.isDamaged = opened, false, errors.Is(err, storage.ErrCorrupt); err != nil {
 			h.recordFailure(held, err)
@@ -205,6 +207,16 @@ func (h *Holder) isRetired(id protocol.CopyID) bool {
 
 // ListHolderRecords returns the last record of each shard that this node has received.
 func (h *Holder) ListHolderRecords() []protocol.HolderRecord { return slices.Clone(h.registry.records) }
+
+// ListCopyAges omits the copies that have not been complete since they were opened.
+func (h *Holder) ListCopyAges(now time.Duration) (ages []protocol.CopyAge) {
+	for _, held := range h.copies {
+		if held.Copy != nil && held.completeAt != 0 {
+			ages = append(ages, protocol.CopyAge{ID: held.id, Age: now - held.completeAt})
+		}
+	}
+	return ages
+}
 
 // MeasureDiskBytes returns the size of the copies' records. It does no I/O.
 func (h *Holder) MeasureDiskBytes() (total int64) {

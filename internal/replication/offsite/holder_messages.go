@@ -85,7 +85,11 @@ func (h *Holder) receiveForOpenCopy(held *heldCopy, from topology.NodeID, messag
 		if message.Session.Compare(held.current.Session) > 0 && held.hasPrefix(message.Position) {
 			held.setSession(message.Session)
 		}
+		receivedAt := h.now
 		h.respondWhenDurable(held, func() {
+			if update.CommittedLength > 0 && held.GetState().End.Length >= update.CommittedLength {
+				held.completeAt = max(held.completeAt, receivedAt)
+			}
 			h.config.Send(from, protocol.CopyMessage{
 				Kind: protocol.CopyAck, ID: held.id, Session: message.Session, Attempt: message.Attempt, IsRejected: isRejected, IsMismatch: isMismatch,
 				Position: held.GetReceivedEnd(), Copies: []protocol.StoredCopy{held.GetState()},

@@ -134,7 +134,7 @@ func (s *Sender) Advance(now time.Duration) {
 	}
 	if current := s.session; current != nil && now >= current.probeAt {
 		current.nextRequestedProbeAt = now + probeInterval
-		s.sendUpdate(&protocol.LogUpdate{Start: current.sent, End: current.sent})
+		s.sendUpdate(&protocol.LogUpdate{Start: current.sent, End: current.sent, CommittedLength: s.log.GetRecordLength()})
 	}
 }
 

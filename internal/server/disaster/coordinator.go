@@ -40,6 +40,8 @@ type Coordinator struct {
 
 	// nodes holds the last report of each node that has responded.
 	nodes map[topology.NodeID]*protocol.RecoveryReport
+	// surveyedAt precedes those reports.
+	surveyedAt time.Duration
 }
 
 // task is a sequence of steps.
@@ -170,6 +172,7 @@ func (c *Coordinator) executeAtNodes(nodes []topology.NodeID, step protocol.Reco
 func (c *Coordinator) surveyNodes(includesPeers bool) error {
 	nodes := slices.DeleteFunc(c.Cluster.ListNodes(), func(node topology.NodeID) bool { return c.Cluster.GetNode(node).IsRemoved() })
 	for startedAt := c.Environment.GetTime(); ; {
+		c.surveyedAt = c.Environment.GetTime()
 		reports, err := c.executeAtNodes(nodes, protocol.RecoveryStepListLogs)
 		if err != nil {
 			return err

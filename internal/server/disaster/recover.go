@@ -26,6 +26,8 @@ type RecoverOptions struct {
 	ClusterVersion protocol.Version
 	// AcceptsLoss is the consent that ErrConsentRequired asks for.
 	AcceptsLoss bool
+	// WallClockOrigin is the time on the operator's clock at which Environment.GetTime was 0.
+	WallClockOrigin time.Time
 	// IsPending says that the last recovery was saved, and that ConfirmCreation has not followed. Only then can its
 	// incarnations be created: empty disks cannot show whether they have served.
 	IsPending bool
@@ -46,9 +48,7 @@ type ShardResult struct {
 
 func (c *Coordinator) describeShard(shard topology.ShardID, report *protocol.RecoveryReport) ShardResult {
 	result := ShardResult{Shard: c.Cluster.FormatShard(shard), Incarnation: c.Cluster.GetRecoveryNumber(shard), NeedsSettlement: report.Phase != protocol.PhaseActive}
-	if report.KnownUntilMillis != 0 {
-		result.KnownUntil = time.UnixMilli(report.KnownUntilMillis).UTC()
-	}
+	result.KnownUntil = convertKnownUntil(report.KnownUntilMillis)
 	return result
 }
 
@@ -154,9 +154,12 @@ func (copier *logCopier) handleReport(current *task, report *protocol.RecoveryRe
 	case report.Phase == protocol.PhaseIndexing:
 		request.Step = protocol.RecoveryStepDescribe
 	case report.Phase != protocol.PhaseCopying:
+		if source != nil { // A leader of an earlier build has ignored the limit.
+			report.KnownUntilMillis = source.limit.LimitTime(report.KnownUntilMillis)
+		}
 		*copier.result = copier.describeShard(current.shard, report)
 	case report.Log.Length >= source.Log.Length:
-		request.Step, request.Log = protocol.RecoveryStepFinishLog, source.Log
+		request.Step, request.Log, request.KnownUntilLimit = protocol.RecoveryStepFinishLog, source.Log, source.limit
 	case source.ReadChunk != nil:
 		request.Step = protocol.RecoveryStepAppendLog
 		request.Chunk, err = source.ReadChunk(report.Log.Length, report.Log.Checksum)

@@ -19,6 +19,8 @@ type Source struct {
 	Node topology.NodeID
 	// ReadChunk is like recordlog.Store.ReadRaw. A chunk must not exceed 512 KiB.
 	ReadChunk func(length int64, checksum uint32) ([]byte, error)
+	// limit is set on the result of selectSource.
+	limit protocol.KnownUntilLimit
 }
 
 // ErrConsentRequired means that the best available source may lack remotely durable writes.
@@ -43,7 +45,10 @@ func (c *Coordinator) selectSource(shard topology.ShardID, options *RecoverOptio
 	if problem != "" && !options.AcceptsLoss {
 		return nil, fmt.Errorf("shard=%s: %s; %w", c.Cluster.FormatShard(shard), problem, ErrConsentRequired)
 	}
-	return &histories[0], nil
+	selected := &histories[0]
+	selected.limit = c.makeKnownUntilLimit(shard, selected.Log, options)
+	selected.limit.IsUnknown = selected.limit.IsUnknown || problem != ""
+	return selected, nil
 }
 
 func (c *Coordinator) formatSource(source Source) string {

@@ -104,10 +104,10 @@ func (simulator *Simulator) newCoordinator() *disaster.Coordinator {
 	return &disaster.Coordinator{Cluster: simulator.cluster, Environment: commandEnvironment{simulator}, Timeout: commandTimeout}
 }
 
-// Recover runs `escrowd cluster recover`. It sets the last three fields of options.
+// Recover runs `escrowd cluster recover`. It sets the last four fields of options.
 func (simulator *Simulator) Recover(options disaster.RecoverOptions) ([]disaster.ShardResult, error) {
 	loss := &simulator.loss
-	options.IsPending = loss.isPending
+	options.WallClockOrigin, options.IsPending = time.UnixMilli(wallEpoch.Milliseconds()), loss.isPending
 	options.SaveRecovery = func(next *topology.Cluster) error {
 		simulator.recordFault("recover", formatIDs(options.Shards))
 		simulator.beginLoss()
