@@ -216,6 +216,8 @@ type Import struct {
 	CallsHash      uint64
 	FirstCallIndex int
 	HasMoreCalls   bool
+	// AssumesSold, without an ID, keeps off sale all units that the shard's present grants return from now on.
+	AssumesSold bool
 }
 
 // ImportProbe is what a shard knows about the uses of an id. A use ends with the deletion of all its pools.

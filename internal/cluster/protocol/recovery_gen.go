@@ -43,8 +43,8 @@ func (z HoldAction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
 	for za0001 := range z.Calls {
@@ -77,6 +77,7 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.CallsHash)
 	o = msgp.AppendInt(o, z.FirstCallIndex)
 	o = msgp.AppendBool(o, z.HasMoreCalls)
+	o = msgp.AppendBool(o, z.AssumesSold)
 	return
 }
 
@@ -282,6 +283,14 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AssumesSold, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AssumesSold")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -315,7 +324,7 @@ func (z *Import) Msgsize() (s int) {
 	for za0005 := range z.PossibleChannels {
 		s += msgp.StringPrefixSize + len(z.PossibleChannels[za0005])
 	}
-	s += msgp.Uint64Size + msgp.IntSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -77,7 +77,7 @@ func (editor *grantEditor) applyAmendment(current *call, plan *ledger.Amendment)
 	}
 	if result := editor.ledger.Amend(&current.request, plan); len(plan.ListRemovals()) == 0 {
 		editor.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Grant: result})
-	} else {
+	} else if !editor.releaser.returnToOperator(current, &plan.Record, 0) {
 		editor.releaser.startItemReturns(current, &plan.Record, 0)
 	}
 }

@@ -112,11 +112,24 @@ func (releaser *releaser) getMinCount(pool *pool) int64 {
 
 // releaseUnits starts a release, cancel or expiry of a grant that is homed at this shard.
 func (releaser *releaser) releaseUnits(current *call, record *ledger.Record, units int64) {
+	if releaser.returnToOperator(current, record, units) {
+		return
+	}
 	if record.IsCart() {
 		releaser.releaseItems(current, record, units)
 		return
 	}
 	releaser.startDecrement(releaser.pools.touchPool(record.Pool), &decrement{units: units, record: *record}, current)
+}
+
+// returnToOperator reports whether it has completed the call, because its units may belong to a lost order.
+func (releaser *releaser) returnToOperator(current *call, record *ledger.Record, units int64) bool {
+	mayBeResold := releaser.ledger.MayBeResold(current.request.ID, record)
+	if mayBeResold {
+		releaser.ledger.ReturnToOperator(&current.request, record)
+		releaser.completeReturn(current, record, units)
+	}
+	return mayBeResold
 }
 
 // fitsInSlack reports whether a new decrement can be applied at once.

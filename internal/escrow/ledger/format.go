@@ -15,7 +15,7 @@ import (
 //msgp:replace protocol.RecoveryPhase with:uint8
 //msgp:vartuple PoolRow LinkRow DeletionRow ClockRow
 //msgp:vartuple Order PartialReturn AmendmentRecord
-//msgp:vartuple HandoffTotals LimitRecord LogStart
+//msgp:vartuple HandoffTotals LimitRecord LogStart AssumedSaleRecord
 //msgp:replace protocol.Outcome with:uint8
 //msgp:replace protocol.SiteSet with:uint64
 //msgp:replace protocol.State with:uint8
@@ -72,6 +72,7 @@ const (
 
 // Only an import writes these records. A build that does not know them ignores them.
 const (
+	assumedSaleRecordKey      = "\x18" // AssumedSaleRecord
 	importedLimitRecordPrefix = "\x19" // + pool name, if its first LimitRecord had only the created limit: no value
 	reuseRecordPrefix         = "\x1e" // + id: the pools of the record that the import has replaced, separated by "\x00"
 	channelRecordPrefix       = "\x1f" // + grant id: the channels that a token may have added to its request, separated by "\x00"
@@ -291,6 +292,8 @@ type Order struct {
 	Choices                  []string `msg:"-"`
 	// OmitsParents is as in protocol.Import.
 	OmitsParents bool
+	// AssumedSaleNumber is AssumedSaleRecord.RecoveryNumber at the time of the grant. Any grant has an Order if that is not 0.
+	AssumedSaleNumber uint32
 }
 
 // PartialReturn is an unfinished amendment, or an unfinished release from an item that has a parent. A new incarnation has no
@@ -403,6 +406,13 @@ type LimitRecord struct {
 	CreatedLimit int64
 	// NetUnits is what the origin has minted, less its own decreases.
 	NetUnits int64
+}
+
+// AssumedSaleRecord describes the last incarnation that was settled without all its records.
+type AssumedSaleRecord struct {
+	RecoveryNumber uint32
+	// IDPrefix starts the ids that no earlier incarnation can have decided.
+	IDPrefix string
 }
 
 // LogStart is the offset of the first record that an incarnation wrote.

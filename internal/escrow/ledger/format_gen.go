@@ -97,6 +97,59 @@ func (z *AmendmentRecord) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z AssumedSaleRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.RecoveryNumber)
+	o = msgp.AppendString(o, z.IDPrefix)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AssumedSaleRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.RecoveryNumber, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveryNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IDPrefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IDPrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z AssumedSaleRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.IDPrefix)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CartReleaseRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -1457,8 +1510,8 @@ func (z LogStart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBool(o, z.IsSingle)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ParentNumbers)))
 	for za0001 := range z.ParentNumbers {
@@ -1491,6 +1544,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.MaxQuantity)
 	o = msgp.AppendInt(o, z.ChoiceCount)
 	o = msgp.AppendBool(o, z.OmitsParents)
+	o = msgp.AppendUint32(o, z.AssumedSaleNumber)
 	return
 }
 
@@ -1680,6 +1734,14 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AssumedSaleNumber, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AssumedSaleNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1700,7 +1762,7 @@ func (z *Order) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Return.Intent.Msgsize() + msgp.ArrayHeaderSize + (len(z.Return.ItemUnits) * (msgp.Int64Size))
 	}
-	s += msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.BoolSize
+	s += msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 

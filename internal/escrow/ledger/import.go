@@ -83,7 +83,7 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 		Ledger: ledger, placement: placement, id: imported.ID, imported: imported,
 		pendingRemovals: map[string][]int64{}, isApplied: make([]bool, len(imported.Calls)), reportedQuantities: findReportedQuantities(imported.Calls),
 	}
-	steps := []func() error{current.loadRecord, current.applyDecisions, current.applyEdits, current.verifyResponses, current.markReuse}
+	steps := []func() error{current.loadRecord, current.applyDecisions, current.applyEdits, current.verifyResponses, current.markReuse, current.saveAssumedSale}
 	if imported.IsProbe {
 		steps = []func() error{current.probeUses}
 	}
@@ -504,19 +504,11 @@ func (current *importer) importRelease(call *protocol.ImportedCall) (isAdded boo
 }
 
 func (current *importer) returnAllUnits(operation protocol.Operation) {
-	current.returnItems(&protocol.Request{Operation: operation})
+	current.returnItems(&protocol.Request{Operation: operation, ID: current.id})
 }
 
 func (current *importer) returnItems(request *protocol.Request) {
-	record := &current.record
-	items, changeID := slices.Collect(record.RangeItems), record.GetChangeID(request)
-	for index, units := range record.ListReturnedUnits(request) {
-		if units > 0 {
-			current.changePools(items[index:index+1], func() {
-				current.GetPool(items[index].Pool).Release(current.id, record, units, ReturnEventTypes[request.Operation], changeID)
-			})
-		}
-	}
+	current.returnEachItem(request, &current.record, func(item Item, change func()) { current.changePools([]Item{item}, change) })
 }
 
 func (current *importer) importCancel(call *protocol.ImportedCall) (isAdded bool) {

@@ -60,6 +60,8 @@ type Ledger struct {
 	wallMillis   int64
 	clock        ClockRow
 	isClockDirty bool
+	// assumedSale is nil until it is read.
+	assumedSale *AssumedSaleRecord
 	// clusterVersion is the highest version whose formats may be written.
 	clusterVersion protocol.Version
 }

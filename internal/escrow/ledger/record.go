@@ -32,6 +32,7 @@ func (pool *Pool) addAllocated(units int64, isHold bool) {
 
 func (ledger *Ledger) saveGrant(id string, record *Record) {
 	record.Outcome, record.State = protocol.OutcomeGranted, protocol.StateConfirmed
+	ledger.markAsLaterGrant(record)
 	cause := change{eventType: protocol.EventGranted}
 	if record.ExpiresAtMillis != 0 {
 		record.State, cause.eventType = protocol.StateHeld, protocol.EventHeld

@@ -26,7 +26,7 @@ type plannedImport struct {
 	result      protocol.ImportResult
 	// claim is the home's part of a raise, beside the origin's.
 	claim *plannedImport
-	// isSurplus is set for a grant to the operator.
+	// isSurplus is set for a grant to the operator, and for the AssumesSold that precedes those.
 	isSurplus bool
 }
 

@@ -99,10 +99,10 @@ func (s *settlement) commitImports(imports []*plannedImport) error {
 	var phases [3][]*plannedImport
 	for _, planned := range imports {
 		phase := 1
-		if planned.ID == "" || planned.HoldAction == protocol.HoldExpire {
-			phase = 0
-		} else if planned.isSurplus {
+		if planned.isSurplus {
 			phase = 2
+		} else if planned.ID == "" || planned.HoldAction == protocol.HoldExpire {
+			phase = 0
 		}
 		phases[phase] = append(phases[phase], planned)
 	}
@@ -201,6 +201,11 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 
 // planSurpluses completes the result, and returns the operator's grants.
 func (s *settlement) planSurpluses() (grants []*plannedImport) {
+	for _, shard := range s.frozenShards {
+		if s.options.AssumesSold {
+			grants = append(grants, &plannedImport{Import: protocol.Import{AssumesSold: true}, shard: shard, isSurplus: true})
+		}
+	}
 	for _, pool := range s.listPools() {
 		result := PoolResult{Pool: pool.Pool, Allocated: pool.allocated, Quarantined: pool.quarantined, Surplus: pool.getSurplus()}
 		if s.options.AssumesSold && result.Surplus > 0 {

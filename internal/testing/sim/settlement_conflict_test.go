@@ -176,7 +176,7 @@ func TestSettlementImportsMoreCallsOfOneIDThanARequestHolds(t *testing.T) {
 	lines := []disaster.RecordedCall{makeLine(makeGrant(id, 20_000), nil), makeUnansweredCall(makeAmendment(id, "more", map[string]int64{showPool: 7}))}
 	for index := range int64(releaseCount) {
 		response := &protocol.Response{Code: protocol.CodeOK, Released: 1, Grant: protocol.Grant{Remaining: 19_999 - index}}
-		lines = append(lines, makeLine(makeRelease(id, fmt.Sprintf("%036d", index), 1), response))
+		lines = append(lines, makeLine(makeRelease(id, fmt.Sprintf("%0100d", index), 1), response))
 	}
 	coordinator := scenario.newCoordinator()
 	coordinator.Environment = sizeLimitedEnvironment{commandEnvironment{scenario.Simulator}}
