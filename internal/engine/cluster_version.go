@@ -97,6 +97,15 @@ func (engine *Engine) RaiseClusterVersion(version protocol.Version) {
 	engine.versionGate.admitVersion(version)
 }
 
+// initializeClusterVersion keeps the empty directories of a recovered cluster from finalizing an upgrade. A higher version comes
+// from a surviving node, or from the backup.
+func (engine *Engine) initializeClusterVersion() {
+	if engine.config.Cluster.CountRecoveries() > 0 {
+		engine.versionGate.initial = engine.versionGate.supported.Min
+	}
+	engine.versionGate.initializeVersion()
+}
+
 func (engine *Engine) sendVersionedPacket(to topology.NodeID, packet *protocol.Packet) {
 	packet.ClusterVersion, packet.ServingMapVersion = engine.GetClusterVersion(), engine.servingMapVersion
 	engine.describeRecoveries(to, packet)

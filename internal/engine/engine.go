@@ -246,7 +246,7 @@ func (engine *Engine) advanceLeaders() error {
 		}
 		if leader.IsServing() && !leader.isAnnounced {
 			leader.isAnnounced = true
-			engine.versionGate.initializeVersion()
+			engine.initializeClusterVersion()
 			engine.raiseServingMapVersion(engine.config.Cluster.GetShardMapVersion(leader.leadership.GetShard()))
 			engine.directory.announceLeadership(leader.leadership.GetShard())
 		}

@@ -122,6 +122,10 @@ func (engine *Engine) executeNodeStep(token uint64, request *protocol.RecoveryRe
 			respond()
 		})
 		return
+	case protocol.RecoveryStepRaiseVersion:
+		if !engine.versionGate.admitVersion(request.ClusterVersion) {
+			report.Problem, report.IsFinal = fmt.Sprintf("it cannot save cluster_version=%d", request.ClusterVersion), true
+		}
 	case protocol.RecoveryStepCreateShards:
 		engine.replicas.CreateRecoveredShards()
 	default:

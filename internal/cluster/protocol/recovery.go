@@ -69,6 +69,7 @@ const (
 	RecoveryStepReadLog        RecoveryStep = 2 // Log, whose Length and Checksum are those of the prefix to continue
 	RecoveryStepCreateShards   RecoveryStep = 3
 	RecoveryStepCompareLog     RecoveryStep = 4 // Log, as for RecoveryStepReadLog
+	RecoveryStepRaiseVersion   RecoveryStep = 9 // ClusterVersion
 	RecoveryStepDescribe       RecoveryStep = 10
 	RecoveryStepAppendLog      RecoveryStep = 11 // Chunk
 	RecoveryStepFinishLog      RecoveryStep = 12 // Log
@@ -102,6 +103,7 @@ type RecoveryRequest struct {
 	ImportVersion       uint32
 	// KnownUntilLimit accompanies RecoveryStepFinishLog.
 	KnownUntilLimit KnownUntilLimit
+	ClusterVersion  Version
 }
 
 // RecoveryReport is the response to a RecoveryRequest.

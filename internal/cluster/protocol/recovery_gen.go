@@ -1450,8 +1450,8 @@ func (z *RecoveryReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
 	o, err = z.Log.MarshalMsg(o)
@@ -1485,6 +1485,7 @@ func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "KnownUntilLimit")
 		return
 	}
+	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
 	return
 }
 
@@ -1639,6 +1640,18 @@ func (z *RecoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint8
+			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
+			z.ClusterVersion = Version(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1661,7 +1674,7 @@ func (z *RecoveryRequest) Msgsize() (s int) {
 	for za0002 := range z.Settlements {
 		s += z.Settlements[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint32Size + z.KnownUntilLimit.Msgsize()
+	s += msgp.Uint64Size + msgp.Uint32Size + z.KnownUntilLimit.Msgsize() + msgp.Uint8Size
 	return
 }
 

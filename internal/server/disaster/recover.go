@@ -1,7 +1,6 @@
 package disaster
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -22,8 +21,6 @@ type RecoverOptions struct {
 	Sources []Source
 	// LastRestoreNumber is that of the last recovery from the backup of Sources, or 0.
 	LastRestoreNumber uint32
-	// ClusterVersion is that of the records of Sources, or 0 for any before 9.
-	ClusterVersion protocol.Version
 	// AcceptsLoss is the consent that ErrConsentRequired asks for.
 	AcceptsLoss bool
 	// WallClockOrigin is the time on the operator's clock at which Environment.GetTime was 0.
@@ -80,7 +77,7 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards []topology.Sh
 	shards = slices.DeleteFunc(c.Cluster.ListShards(), func(shard topology.ShardID) bool { return !isPending(shard) && !slices.Contains(options.Shards, shard) })
 	retired := slices.DeleteFunc(slices.Clone(shards), isPending)
 	if err = c.surveyNodes(false); err == nil {
-		err = c.requireClusterVersion(options.ClusterVersion)
+		err = c.adoptClusterVersion(options.Sources)
 	}
 	if err == nil && !options.IsForced {
 		retired, err = c.listStoppedShards(retired, stoppedShardTimeout, nil)
@@ -95,7 +92,7 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards []topology.Sh
 		c.Cluster, err = next, options.SaveRecovery(next)
 	}
 	if err == nil {
-		err = cmp.Or(c.surveyNodes(false), c.requireClusterVersion(options.ClusterVersion))
+		err = c.surveyNodes(false)
 	}
 	return shards, err
 }

@@ -21,7 +21,6 @@ func (b *Backup) AddToOptions(cluster *topology.Cluster, options *RecoverOptions
 	if options.Sources, err = b.ListSources(cluster, options.Shards); err != nil {
 		return err
 	}
-	options.ClusterVersion = b.GetClusterVersion()
 	content, err := storage.ReadAtomicFile(b.fs, restoreNumberFileName)
 	if len(content) == 4 {
 		options.LastRestoreNumber = storage.ByteOrder.Uint32(content)
@@ -34,14 +33,23 @@ func (b *Backup) SaveRestoreNumber(number uint32) error {
 	return storage.WriteAtomicFile(b.fs, restoreNumberFileName, storage.ByteOrder.AppendUint32(nil, number))
 }
 
-// requireClusterVersion fails if a node could not read records of version.
-func (c *Coordinator) requireClusterVersion(version protocol.Version) error {
+// adoptClusterVersion raises the nodes' version to that of sources, unless one of them could not read their records.
+func (c *Coordinator) adoptClusterVersion(sources []Source) error {
+	var version protocol.Version
+	for _, source := range sources {
+		version = max(version, source.ClusterVersion)
+	}
+	if version == 0 {
+		return nil
+	}
+	var tasks []*task
 	for _, node := range c.listRespondingNodes() {
 		if c.nodes[node].MaxClusterVersion < version {
 			return fmt.Errorf("node=%s runs a build that does not support the backup's cluster_version=%d; upgrade it", c.Cluster.FormatNode(node), version)
 		}
+		tasks = append(tasks, &task{node: node, request: protocol.RecoveryRequest{Step: protocol.RecoveryStepRaiseVersion, ClusterVersion: version}})
 	}
-	return nil
+	return c.runTasks(tasks)
 }
 
 // skipLostRecoveries returns the layout to which a recovery is appended. Once every node has lost its records, none can show that

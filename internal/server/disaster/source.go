@@ -19,6 +19,8 @@ type Source struct {
 	Node topology.NodeID
 	// ReadChunk is like recordlog.Store.ReadRaw. A chunk must not exceed 512 KiB.
 	ReadChunk func(length int64, checksum uint32) ([]byte, error)
+	// ClusterVersion is that of a backup, or 0 for any before 9.
+	ClusterVersion protocol.Version
 	// limit is set on the result of selectSource.
 	limit protocol.KnownUntilLimit
 }

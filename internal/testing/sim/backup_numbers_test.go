@@ -44,8 +44,8 @@ func TestBackupHasTheClusterVersionOfItsRecords(t *testing.T) {
 	scenario.require(err == nil && strings.Contains(string(content), versionText), "content=%q err=%v, expected %s", content, err, versionText)
 	options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
 	err = backup.AddToOptions(scenario.cluster, &options)
-	scenario.require(err == nil && options.ClusterVersion == protocol.SupportedVersions.Max, "clusterVersion=%d err=%v", options.ClusterVersion, err)
-	options.ClusterVersion++
+	scenario.require(err == nil && options.Sources[0].ClusterVersion == protocol.SupportedVersions.Max, "sources=%+v err=%v", options.Sources, err)
+	options.Sources[0].ClusterVersion++
 	_, err = scenario.Recover(options)
 	scenario.require(err != nil && strings.Contains(err.Error(), "runs a build that does not support"), "err=%v, expected a refusal of older nodes", err)
 	laterText := fmt.Sprint("cluster_version=", protocol.SupportedVersions.Max+1)
@@ -53,5 +53,24 @@ func TestBackupHasTheClusterVersionOfItsRecords(t *testing.T) {
 	for _, open := range []func(disk.FS, string) (*disaster.Backup, error){disaster.OpenBackup, disaster.CreateBackup} {
 		_, err = open(fs, scenario.cluster.ID)
 		scenario.require(err != nil && strings.Contains(err.Error(), laterText), "err=%v, expected a refusal of %s", err, laterText)
+	}
+}
+
+func TestRestoredClusterHasTheVersionOfItsBackup(t *testing.T) {
+	t.Parallel()
+	for backupVersion, expected := range map[protocol.Version]protocol.Version{0: protocol.SupportedVersions.Min, protocol.Version9: protocol.Version9} {
+		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 1000)
+		options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
+		scenario.require(scenario.updateBackup(disk.NewMemoryFS()).AddToOptions(scenario.cluster, &options) == nil, "the backup is unreadable")
+		for index := range options.Sources {
+			options.Sources[index].ClusterVersion = backupVersion
+		}
+		scenario.destroySite(0)
+		scenario.restoreShards(options)
+		for _, id := range scenario.cluster.ListNodes() {
+			saved, err := storage.ReadAtomicFile(scenario.nodes[id].fs, "cluster-version")
+			scenario.require(err == nil && protocol.Version(saved[0]) == expected, "backupVersion=%d: saved=%v err=%v, expected %d", backupVersion, saved, err, expected)
+		}
+		scenario.finish()
 	}
 }
