@@ -12,7 +12,8 @@ A model that read the code suspected the same of a clock that was ahead.
 - It is no later than the last moment at which the off-site copy was complete. The holder measures that on its monotonic clock, and the command converts it with its own wall clock.
 - Without such a holder, a time in the future is unknown.
 
-**Not covered.** Without a holder that has kept running, as in a restore from a backup, a clock that was ahead by less than the time until the recovery is not noticed. Nor is a rollback that nothing revealed before the
+**Not covered.** Without a holder that has kept running, as in a restore from a backup, a clock that was ahead by less than the time until the recovery is not noticed:
+`TestKnownBugKnownUntilTrustsAFastClockAfterTheHolderRestarts`. Saving the time of each complete update in the copy and the backup would end that, and was not tried. Nor is a rollback that nothing revealed before the
 disks were destroyed. A leader of an earlier build does not save the limit, so only the first run applies it.
 
 **Cost.** A recovery of a stalled or halted shard with intact disks asks for all calls. Two messages and the first record have more fields, which an earlier build ignores.

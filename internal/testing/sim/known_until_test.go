@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/disaster"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func (scenario *scenario) getWallTime() time.Time {
@@ -99,4 +100,28 @@ func TestKnownUntilPrecedesLostWritesAlthoughAClockWasAhead(t *testing.T) {
 			scenario.require(!knownUntil.After(lostAt) && knownUntil.After(lostAt.Add(-2*time.Second)) == test.expectsTime, "knownUntil=%v, and a grant was lost at %v", knownUntil, lostAt)
 		})
 	}
+}
+
+// Only the holder's process knows when the copy was last complete, and the record's time has passed by the recovery.
+func TestKnownBugKnownUntilTrustsAFastClockAfterTheHolderRestarts(t *testing.T) {
+	t.Parallel()
+	const symptom = "is later than a lost grant"
+	knownbug.ExpectFailure(t, symptom, func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 90)
+		for _, id := range scenario.ListSiteNodes(0) {
+			scenario.SetWallOffset(id, 70*time.Second)
+		}
+		scenario.grantAtShard(0, 1)
+		holder := scenario.getHolder(0)
+		heal := scenario.Partition(scenario.ListSiteNodes(0))
+		scenario.grantAtShard(0, 1)
+		lostAt := scenario.getWallTime()
+		scenario.destroySite(0)
+		heal()
+		scenario.Kill(holder)
+		scenario.Start(holder)
+		scenario.RunFor(70 * time.Second)
+		knownUntil := scenario.getKnownUntil(disaster.RecoverOptions{})
+		scenario.require(!knownUntil.Add(-time.Minute).After(lostAt), "a minute before knownUntil=%v %s at %v", knownUntil, symptom, lostAt)
+	})
 }
