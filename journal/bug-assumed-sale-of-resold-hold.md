@@ -14,8 +14,6 @@ Every inherited hold was confirmed, also an overdue one.
 
 A hold that is overdue, or whose expiry is unknown, expires. Its units join the operator's grant, which is now committed last. Cost: a hold whose lost confirm is in no file reads `expired`, although its units stay off sale.
 
-**Still open:** a lost release that is sent again frees units that a lost order may have. No shard can tell it from a new refund, so a fix must send every release of an inherited grant to the operator's grant, at another shard. That was not attempted.
-
 ## Test
 
-`TestAssumedSaleConfirmsNoOverdueHold`; for the open part, `TestKnownBugReleaseThatIsResentAfterAnAssumedSaleOversells`.
+`TestAssumedSaleConfirmsNoOverdueHold`.

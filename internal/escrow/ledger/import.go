@@ -355,7 +355,9 @@ func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bo
 	}
 	switch record.Outcome = outcome; {
 	case call.IsSoldOut():
-		record.ShortPool = call.Response.Grant.Pool
+		if record.ShortPool = call.Response.Grant.Pool; record.ShortPool == "" && len(record.Items) == 1 { // Only a refusal's body names it.
+			record.ShortPool = record.Items[0].Pool
+		}
 		current.PutRecord(current.id, record)
 	case record.IsAdjustment && record.Quantity > 0:
 		current.PutRecord(current.id, record)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -160,11 +161,13 @@ func (trace *useTrace) assignCall(use *idUse, index int, call *RecordedCall) (is
 	switch {
 	case hasCommonPool(reported, use.pools) || trace.hasLivePool(trace.addAncestors(reported)):
 		return true, false
-	case len(reported) > 0 && followsProof && call.Request.Operation == protocol.OperationConfirm:
+	case len(reported) > 0 && followsProof && use.request != nil && call.Request.Operation == protocol.OperationConfirm:
 		call.Response = nil // A frozen shard has replayed the earlier use's confirm, and the application relies on it.
 		return true, false
 	case len(reported) > 0 || hasCommonPool(named, trace.earlierPools):
 		return false, false
+	case len(trace.uses) == 0:
+		return !trace.mayBeOfCompactedUse(call), false
 	case followsProof || call.IsSuccess() && hasCommonPool(named, use.pools):
 		return true, false
 	case call.IsSuccess() && len(named) > 0:
@@ -181,6 +184,22 @@ func (trace *useTrace) assignCall(use *idUse, index int, call *RecordedCall) (is
 	default:
 		isSelected = followsAttempt && deletionLine > 0
 		return isSelected, !isSelected
+	}
+}
+
+// mayBeOfCompactedUse takes a call on an id of which neither the file nor the shard has a decision. The shard names any
+// other such call, because its grant is missing from the file.
+func (trace *useTrace) mayBeOfCompactedUse(call *RecordedCall) bool {
+	deletions, named := trace.deletions[trace.home], listPoolNames(call.Request.ListItems())
+	switch {
+	case deletions == nil || len(deletions.compactedPools) == 0 || call.Request.Operation == protocol.OperationCancel:
+		return false
+	case !call.IsSuccess():
+		return true
+	case len(named) > 0:
+		return !trace.hasLivePool(trace.addAncestors(named))
+	default:
+		return call.Request.Operation == protocol.OperationRelease || deletions.mayHaveCompactedBetween(call.LineNumber, math.MaxInt)
 	}
 }
 

@@ -33,16 +33,12 @@ func TestSettlementReproducesRandomOrders(t *testing.T) {
 		// One site loses its deletions too, and the other site of two keeps them.
 		siteCount := 1 + int(seed%2)
 		workload := newOrderWorkload(t, seed, siteCount)
-		// Once a compaction has dropped an earlier use, its lines are ambiguous without its grant.
-		isCompacted := seed%8 >= 6
+		isCompacted := seed%8 >= 5
 		if !isCompacted {
 			workload.cluster.EventRetention = time.Hour
 		}
 		workload.sendCalls(40)
-		firstLineIndex := 0
-		if !isCompacted {
-			firstLineIndex = len(workload.lines) * workload.random.IntN(2)
-		}
+		firstLineIndex := len(workload.lines) * workload.random.IntN(2)
 		workload.sendCalls(workload.random.IntN(80))
 		workload.RunFor(witnessDelay)
 		restoreDisks := workload.BackUpDisks(workload.ListSiteNodes(0))
@@ -56,6 +52,10 @@ func TestSettlementReproducesRandomOrders(t *testing.T) {
 			workload.rollBackSite(restoreDisks)
 		} else {
 			workload.replaceSite(0)
+		}
+		// Once a compaction has dropped an earlier use, its lines can be ambiguous without its grant.
+		if _, err := workload.Settle(disaster.SettleOptions{Calls: workload.lines[firstLineIndex:], IsDryRun: true}); isCompacted && strings.Contains(fmt.Sprint(err), "is ambiguous: remove") {
+			firstLineIndex = 0
 		}
 		workload.settleWithInterruptions(workload.lines[firstLineIndex:])
 		for id, order := range workload.readOrders() {
