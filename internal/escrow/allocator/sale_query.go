@@ -3,6 +3,7 @@ package allocator
 import (
 	"slices"
 
+	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -13,6 +14,9 @@ import (
 
 // isSaleUnknown is false before version 9, because an older shard ignores a query.
 func (leader *leader) isSaleUnknown(pool *pool) bool {
+	if failpoint.IsEnabled("sold_out_before_opening") {
+		return false
+	}
 	return pool.rights.Account == nil && (!pool.hasObservedSale || pool.isKnownAsChild) && leader.GetClusterVersion() >= protocol.Version9
 }
 
@@ -77,6 +81,9 @@ func (leader *leader) reportSale(pool *pool, to topology.ShardID) {
 
 // handleSaleReport starts no account for an open pool. A cart would take that as a sign that its item is obtainable.
 func (controller *saleController) handleSaleReport(pool *pool, notice protocol.PoolNotice) {
+	if failpoint.IsEnabled("sold_out_before_opening") {
+		return
+	}
 	if controller.mayBeClosed(notice.Sale) {
 		controller.openAccountWithSale(pool, notice.CreatedLimit, notice.Sale)
 	} else {
