@@ -7,15 +7,18 @@ A model that read the code suspected the same of a clock that was ahead.
 
 **Fix.** The command passes a limit with the last step of the copy. The shard saves it in its first record, so it also holds for a repeat, and for a successor before the settlement.
 
-- The time is unknown after `--force`, if the shard needed consent, or if most of its replicas' logs survive. The last rule covers a halt, and a second run that omits `--force`.
+- The time is unknown after `--force`, if the shard needed consent, or if most of its replicas' logs survive and no copy is longer. The last rule covers a halt, and a second run that omits `--force`.
 - It is that of the last record, so a clock that has been corrected does not count.
 - It is no later than the last moment at which the off-site copy was complete. The holder measures that on its monotonic clock, and the command converts it with its own wall clock.
-- Without such a holder, a time in the future is unknown.
+- A backup saves that moment in its state file. For a copy whose holder has restarted the time is unknown, and so is any time in the future.
 
-**Not covered.** Without a holder that has kept running, as in a restore from a backup, a clock that was ahead by less than the time until the recovery is not noticed:
-`TestKnownBugKnownUntilTrustsAFastClockAfterTheHolderRestarts`. Saving the time of each complete update in the copy and the backup would end that, and was not tried. Nor is a rollback that nothing revealed before the
-disks were destroyed. A leader of an earlier build does not save the limit, so only the first run applies it.
+**Failed attempts.** The first version trusted the record's time after the holder's restart and for a backup, which was wrong with a clock that was 70 s ahead. It also made the time unknown for every halted shard,
+which the runbook's test noticed.
 
-**Cost.** A recovery of a stalled or halted shard with intact disks asks for all calls. Two messages and the first record have more fields, which an earlier build ignores.
+**Not covered.** With only a surviving replica, as in a cluster of one site, or with an earlier release's backup, a clock that was ahead by less than the time until the recovery is not noticed: no other clock saw the log's end.
+Nor is a rollback that nothing revealed before the disks were destroyed. A leader of an earlier build does not save the limit, so only the first run applies it.
 
-**Tests.** `TestKnownUntilIsUnknownAfterAForcedRecovery`, `TestKnownUntilIsUnknownIfTheRecoveryNeededConsent` and `TestKnownUntilPrecedesLostWritesAlthoughAClockWasAhead`.
+**Cost.** A recovery asks for all calls if the shard has stalled on intact disks, or the holder has restarted since the loss. Two messages, the first record and a backup's state file have more fields, which an earlier build ignores.
+
+**Tests.** `TestKnownUntilIsUnknownAfterAForcedRecovery`, `TestKnownUntilIsUnknownIfTheRecoveryNeededConsent`, `TestKnownUntilPrecedesLostWritesAlthoughAClockWasAhead`
+and `TestKnownUntilOfABackupPrecedesLostWritesAlthoughAClockWasAhead`.

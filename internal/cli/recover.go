@@ -101,7 +101,6 @@ func recoverShards(command *cobra.Command, flags *remoteFlags, file *config.File
 		command.PrintErrf("Added recovery %d to %s. Copy it to every host; the command continues once the running nodes have it.\n", cluster.CountRecoveries(), file.Path)
 		return nil
 	}
-	options.WallClockOrigin = time.Now().Add(-coordinator.Environment.GetTime())
 	results, err := coordinator.Recover(options)
 	if err != nil {
 		return fmt.Errorf("%w; it is safe to repeat the command", err)

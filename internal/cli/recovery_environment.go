@@ -43,7 +43,7 @@ func (flags *remoteFlags) newCoordinator(ctx context.Context, file *config.File)
 		transport.TLSClientConfig, err = readTLSConfig("--ca-file", cmp.Or(flags.caFile, file.ResolvePath(file.Security.CAFile)))
 	}
 	environment := &nodeEnvironment{ctx: ctx, file: file, http: &http.Client{Transport: transport, Timeout: recoveryStepTimeout}, token: token, startedAt: time.Now()}
-	return &disaster.Coordinator{Cluster: file.Cluster, Environment: environment, Timeout: flags.timeout}, err
+	return &disaster.Coordinator{Cluster: file.Cluster, Environment: environment, Timeout: flags.timeout, WallClockOrigin: environment.startedAt}, err
 }
 
 func (environment *nodeEnvironment) Execute(calls []disaster.Call) ([]protocol.Response, error) {

@@ -33,6 +33,7 @@ type Copy struct {
 	records *recordlog.Store
 	// current becomes durable by the next write.
 	current, durable protocol.StoredCopy
+	completeAtMillis int64
 	// unsynced is the payload of the next frames. Its first batchEndSize bytes end at current.End.
 	unsynced        []byte
 	batchEndSize    int
@@ -52,9 +53,11 @@ func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
 	c := &Copy{storage: s, needsCheckpoint: true}
 	var journal []byte
 	s.Executor.Submit(func() (err error) {
-		if c.current, err = readState(s.FS, id); err != nil {
+		saved, err := readState(s.FS, id)
+		if err != nil {
 			return err
 		}
+		c.current, c.completeAtMillis = saved.StoredCopy, saved.completeAtMillis
 		if journal, err = storage.ReadFile(s.FS, formatFileName(id, journalSuffix)); err != nil {
 			return err
 		}
@@ -146,6 +149,14 @@ func (c *Copy) setSession(session protocol.CopySession) {
 	c.current.Session, c.needsCheckpoint = session, true
 }
 
+// SetCompleteTime records, with the next Sync, that the copy has every commit from before a Unix time.
+func (c *Copy) SetCompleteTime(timeMillis int64) {
+	c.completeAtMillis, c.needsCheckpoint = timeMillis, true
+}
+
+// GetCompleteTime returns the last time of SetCompleteTime, or 0.
+func (c *Copy) GetCompleteTime() (timeMillis int64) { return c.completeAtMillis }
+
 // Sync calls done, perhaps at once, when every whole batch so far is durable. After an error the copy must be reopened.
 func (c *Copy) Sync(done func(error)) {
 	c.callbacks = append(c.callbacks, done)
@@ -181,13 +192,14 @@ func (c *Copy) startWrite() {
 
 func (c *Copy) writeCheckpoint(state protocol.StoredCopy, done func(error)) {
 	c.needsCheckpoint, c.journalSize = false, 0
+	saved := savedState{state, c.completeAtMillis}
 	c.records.Sync(func(err error) {
 		if err != nil {
 			done(err)
 			return
 		}
 		c.storage.Executor.Submit(func() error {
-			if err := writeState(c.storage.FS, state); err != nil || c.storage.IsBackup {
+			if err := writeState(c.storage.FS, saved); err != nil || c.storage.IsBackup {
 				return err
 			}
 			return checkSpace(c.storage.FS)

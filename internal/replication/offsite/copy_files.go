@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage"
@@ -44,21 +46,34 @@ func ListCopyIDs(fs disk.FS) (ids []protocol.CopyID, err error) {
 	return ids, err
 }
 
+// savedState is the content of a state file.
+type savedState struct {
+	protocol.StoredCopy
+	// completeAtMillis is that of Copy.SetCompleteTime, or 0. Earlier builds ignore it, and drop it at their next write.
+	completeAtMillis int64
+}
+
 // readState returns an empty copy if there is no state file.
-func readState(fs disk.FS, id protocol.CopyID) (protocol.StoredCopy, error) {
-	state, name := protocol.StoredCopy{ID: id}, formatFileName(id, stateSuffix)
+func readState(fs disk.FS, id protocol.CopyID) (savedState, error) {
+	state, name := savedState{StoredCopy: protocol.StoredCopy{ID: id}}, formatFileName(id, stateSuffix)
 	data, err := storage.ReadAtomicFile(fs, name)
 	if err != nil {
 		return state, storage.IgnoreNotExist(err)
 	}
-	if _, err := state.UnmarshalMsg(data); err != nil || state.ID != id {
+	if data, err = state.UnmarshalMsg(data); err == nil && len(data) > 0 {
+		state.completeAtMillis, _, err = msgp.ReadInt64Bytes(data)
+	}
+	if err != nil || state.ID != id {
 		return state, storage.NewCorruptionError(name, "it describes id=%v, expected %v", state.ID, id)
 	}
 	return state, nil
 }
 
-func writeState(fs disk.FS, state protocol.StoredCopy) error {
+func writeState(fs disk.FS, state savedState) error {
 	data, _ := state.MarshalMsg(nil) // It has only integers.
+	if state.completeAtMillis != 0 {
+		data = msgp.AppendInt64(data, state.completeAtMillis)
+	}
 	return storage.WriteAtomicFile(fs, formatFileName(state.ID, stateSuffix), data)
 }
 
@@ -68,7 +83,7 @@ func removeFiles(fs disk.FS, id protocol.CopyID) error {
 	if err := errors.Join(remove(journalSuffix), remove(freedSuffix), fs.SyncDirectory()); err != nil {
 		return err
 	}
-	if err := writeState(fs, protocol.StoredCopy{ID: id}); err != nil {
+	if err := writeState(fs, savedState{StoredCopy: protocol.StoredCopy{ID: id}}); err != nil {
 		return err
 	}
 	if err := errors.Join(recordlog.Remove(fs, formatFileName(id, recordsSuffix)), fs.SyncDirectory()); err != nil {

@@ -37,6 +37,8 @@ type Coordinator struct {
 	Environment Environment
 	// Timeout bounds the repeats of one step.
 	Timeout time.Duration
+	// WallClockOrigin is the time on the operator's clock at which Environment.GetTime was 0.
+	WallClockOrigin time.Time
 
 	// nodes holds the last report of each node that has responded.
 	nodes map[topology.NodeID]*protocol.RecoveryReport

@@ -23,8 +23,6 @@ type RecoverOptions struct {
 	LastRestoreNumber uint32
 	// AcceptsLoss is the consent that ErrConsentRequired asks for.
 	AcceptsLoss bool
-	// WallClockOrigin is the time on the operator's clock at which Environment.GetTime was 0.
-	WallClockOrigin time.Time
 	// IsPending says that the last recovery was saved, and that ConfirmCreation has not followed. Only then can its
 	// incarnations be created: empty disks cannot show whether they have served.
 	IsPending bool

@@ -53,6 +53,7 @@ func (b *ShardBackup) RunPass() (addedBytes int64, err error) {
 		return 0, err
 	}
 	b.requiredLength, b.addedBytes = 0, 0
+	startedAt := b.coordinator.Environment.GetTime()
 	var readErr error
 	for initialCount := b.task.failureCount; ; {
 		previousCount := b.task.failureCount
@@ -61,6 +62,9 @@ func (b *ShardBackup) RunPass() (addedBytes int64, err error) {
 		if readErr == nil || b.task.failureCount == previousCount || b.task.failureCount-initialCount >= minBackupAttempts {
 			break
 		}
+	}
+	if readErr == nil && b.addedBytes > 0 {
+		b.target.SetCompleteTime(b.coordinator.convertToWallMillis(startedAt))
 	}
 	if err = b.backup.syncCopy(b.target); err == nil && readErr != nil {
 		err = fmt.Errorf("%w: %w", ErrBackupIncomplete, readErr)

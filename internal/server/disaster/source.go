@@ -21,6 +21,8 @@ type Source struct {
 	ReadChunk func(length int64, checksum uint32) ([]byte, error)
 	// ClusterVersion is that of a backup, or 0 for any before 9.
 	ClusterVersion protocol.Version
+	// completeAtMillis is the start of a backup's last complete pass that added records, or 0.
+	completeAtMillis int64
 	// limit is set on the result of selectSource.
 	limit protocol.KnownUntilLimit
 }
@@ -48,7 +50,7 @@ func (c *Coordinator) selectSource(shard topology.ShardID, options *RecoverOptio
 		return nil, fmt.Errorf("shard=%s: %s; %w", c.Cluster.FormatShard(shard), problem, ErrConsentRequired)
 	}
 	selected := &histories[0]
-	selected.limit = c.makeKnownUntilLimit(shard, selected.Log, options)
+	selected.limit = c.makeKnownUntilLimit(shard, selected, sources, options)
 	selected.limit.IsUnknown = selected.limit.IsUnknown || problem != ""
 	return selected, nil
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/disaster"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 func (scenario *scenario) getWallTime() time.Time {
@@ -72,8 +72,8 @@ func TestKnownUntilPrecedesLostWritesAlthoughAClockWasAhead(t *testing.T) {
 	}{
 		"still ahead":                   {offset: time.Hour, expectsTime: true},
 		"ahead by less than the outage": {offset: 8 * time.Second, expectsTime: true},
-		"corrected":                     {offset: 8 * time.Second, isCorrected: true, restartsHolder: true, expectsTime: true},
-		"ahead, and holder restarted":   {offset: time.Hour, restartsHolder: true},
+		"corrected":                     {offset: 8 * time.Second, isCorrected: true, expectsTime: true},
+		"ahead, and holder restarted":   {offset: 8 * time.Second, restartsHolder: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -102,26 +102,22 @@ func TestKnownUntilPrecedesLostWritesAlthoughAClockWasAhead(t *testing.T) {
 	}
 }
 
-// Only the holder's process knows when the copy was last complete, and the record's time has passed by the recovery.
-func TestKnownBugKnownUntilTrustsAFastClockAfterTheHolderRestarts(t *testing.T) {
+func TestKnownUntilOfABackupPrecedesLostWritesAlthoughAClockWasAhead(t *testing.T) {
 	t.Parallel()
-	const symptom = "is later than a lost grant"
-	knownbug.ExpectFailure(t, symptom, func(t *testing.T) {
-		scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 90)
-		for _, id := range scenario.ListSiteNodes(0) {
-			scenario.SetWallOffset(id, 70*time.Second)
-		}
-		scenario.grantAtShard(0, 1)
-		holder := scenario.getHolder(0)
-		heal := scenario.Partition(scenario.ListSiteNodes(0))
-		scenario.grantAtShard(0, 1)
-		lostAt := scenario.getWallTime()
-		scenario.destroySite(0)
-		heal()
-		scenario.Kill(holder)
-		scenario.Start(holder)
-		scenario.RunFor(70 * time.Second)
-		knownUntil := scenario.getKnownUntil(disaster.RecoverOptions{})
-		scenario.require(!knownUntil.Add(-time.Minute).After(lostAt), "a minute before knownUntil=%v %s at %v", knownUntil, symptom, lostAt)
-	})
+	scenario, fs := newScenario(t, Config{ShardCounts: []int{3}}, 90), disk.NewMemoryFS()
+	for _, id := range scenario.ListSiteNodes(0) {
+		scenario.SetWallOffset(id, 8*time.Second)
+	}
+	scenario.grantAtShard(0, 1)
+	scenario.require(scenario.updateBackup(fs).Close() == nil, "the backup did not close")
+	lostAt := scenario.getWallTime()
+	scenario.grantAtShard(0, 1)
+	scenario.RunFor(10 * time.Second)
+	scenario.destroySite(0)
+	backup, err := disaster.OpenBackup(fs, scenario.cluster.ID)
+	scenario.require(err == nil, "open: %v", err)
+	sources, err := backup.ListSources(scenario.cluster, scenario.listSiteShards(0))
+	scenario.require(err == nil, "list: %v", err)
+	knownUntil := scenario.getKnownUntil(disaster.RecoverOptions{Sources: sources})
+	scenario.require(!knownUntil.After(lostAt) && knownUntil.After(lostAt.Add(-time.Second)), "knownUntil=%v, and a grant was lost at %v", knownUntil, lostAt)
 }

@@ -101,13 +101,15 @@ func (environment commandEnvironment) Execute(calls []disaster.Call) ([]protocol
 func (environment commandEnvironment) Sleep(duration time.Duration) { environment.RunFor(duration) }
 
 func (simulator *Simulator) newCoordinator() *disaster.Coordinator {
-	return &disaster.Coordinator{Cluster: simulator.cluster, Environment: commandEnvironment{simulator}, Timeout: commandTimeout}
+	return &disaster.Coordinator{
+		Cluster: simulator.cluster, Environment: commandEnvironment{simulator}, Timeout: commandTimeout, WallClockOrigin: time.UnixMilli(wallEpoch.Milliseconds()),
+	}
 }
 
-// Recover runs `escrowd cluster recover`. It sets the last four fields of options.
+// Recover runs `escrowd cluster recover`. It sets the last three fields of options.
 func (simulator *Simulator) Recover(options disaster.RecoverOptions) ([]disaster.ShardResult, error) {
 	loss := &simulator.loss
-	options.WallClockOrigin, options.IsPending = time.UnixMilli(wallEpoch.Milliseconds()), loss.isPending
+	options.IsPending = loss.isPending
 	options.SaveRecovery = func(next *topology.Cluster) error {
 		simulator.recordFault("recover", formatIDs(options.Shards))
 		simulator.beginLoss()
