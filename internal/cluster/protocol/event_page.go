@@ -33,6 +33,13 @@ type Event struct {
 	Sale SaleStatus
 	// Parent is that of a created pool.
 	Parent string
+	// PoolSuffixLength counts the bytes of Pool that follow GetCommonPoolPrefix.
+	PoolSuffixLength int
+}
+
+// GetCommonPoolPrefix returns the longest prefix of Pool that every pool that the grant names has.
+func (event *Event) GetCommonPoolPrefix() string {
+	return event.Pool[:len(event.Pool)-min(max(event.PoolSuffixLength, 0), len(event.Pool))]
 }
 
 // EventPage is the response to OperationReadEvents.

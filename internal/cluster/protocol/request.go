@@ -76,7 +76,11 @@ type Request struct {
 }
 
 // GrantScope restricts what only an id's home knows. An empty field restricts nothing.
-type GrantScope struct{ PoolPrefix, Channel string }
+type GrantScope struct {
+	PoolPrefix, Channel string
+	// SharesIDs is set if the token has no id prefix, so an unused id may be meant for a grant outside the scope.
+	SharesIDs bool
+}
 
 // HasGrant accepts an id that was cancelled before its grant request, and so has neither a pool nor a channel.
 func (scope GrantScope) HasGrant(grant *Grant) bool {

@@ -539,10 +539,11 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z GrantScope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.PoolPrefix)
 	o = msgp.AppendString(o, z.Channel)
+	o = msgp.AppendBool(o, z.SharesIDs)
 	return
 }
 
@@ -571,6 +572,14 @@ func (z *GrantScope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SharesIDs, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SharesIDs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -585,7 +594,7 @@ func (z *GrantScope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z GrantScope) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.PoolPrefix) + msgp.StringPrefixSize + len(z.Channel)
+	s = 1 + msgp.StringPrefixSize + len(z.PoolPrefix) + msgp.StringPrefixSize + len(z.Channel) + msgp.BoolSize
 	return
 }
 
@@ -1923,10 +1932,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Scope == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendString(o, z.Scope.PoolPrefix)
 		o = msgp.AppendString(o, z.Scope.Channel)
+		o = msgp.AppendBool(o, z.Scope.SharesIDs)
 	}
 	return
 }
@@ -2095,6 +2105,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Scope.SharesIDs, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Scope", "SharesIDs")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -2136,7 +2154,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.Scope == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.StringPrefixSize + len(z.Scope.PoolPrefix) + msgp.StringPrefixSize + len(z.Scope.Channel)
+		s += 1 + msgp.StringPrefixSize + len(z.Scope.PoolPrefix) + msgp.StringPrefixSize + len(z.Scope.Channel) + msgp.BoolSize
 	}
 	return
 }

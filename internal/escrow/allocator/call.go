@@ -13,6 +13,8 @@ type call struct {
 	caller    Caller
 	request   protocol.Request
 	arrivedAt time.Duration
+	// clientID is set if request.ID has been replaced with a scoped id. Such a call is never parked.
+	clientID string
 	// cart is set while a grant over several pools is parked.
 	cart *cart
 	// choice lasts through the restarts of its call.
@@ -53,6 +55,9 @@ func isRevocable(code protocol.Code) bool {
 func (calls *callTable) completeCall(current *call, response *protocol.Response) {
 	if !current.isInternal {
 		calls.saveRefusal(current, response)
+		if current.clientID != "" && response.Grant.ID != "" {
+			response.Grant.ID = current.clientID
+		}
 		if response.Report != nil {
 			response.Report.MapVersion = calls.GetMapVersion()
 		}
@@ -77,14 +82,17 @@ func (calls *callTable) failForPool(current *call, pool *pool, code protocol.Cod
 	calls.completeCall(current, &protocol.Response{Code: code, Grant: protocol.Grant{Pool: pool.name}})
 }
 
-// admitCall reports whether a call may run now. Otherwise it has blocked the call behind the owner of its id, or repeated
-// the result of an earlier copy or attempt.
+// admitCall reports whether a call may run now. Otherwise it has blocked the call behind the owner of its id, refused it as
+// outside its scope, or repeated the result of an earlier copy or attempt.
 func (calls *callTable) admitCall(current *call) bool {
 	if calls.ledger.IsFrozen() && calls.deferUntilSettled(current) {
 		return false
 	}
 	if owner := calls.parkedByID[current.request.ID]; owner != nil {
 		calls.addBlockedCall(owner, current)
+		return false
+	}
+	if current.request.Scope != nil && !calls.admitScope(current) {
 		return false
 	}
 	if failpoint.IsEnabled("late_duplicate_takes_effect") {

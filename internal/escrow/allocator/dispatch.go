@@ -24,7 +24,7 @@ func (allocator *Allocator) Execute(now Time, caller Caller, request *protocol.R
 }
 
 func (allocator *Allocator) dispatch(current *call) {
-	if !allocator.calls.admitCall(current) || current.request.Scope != nil && !allocator.admitScope(current) {
+	if !allocator.calls.admitCall(current) {
 		return
 	}
 	switch current.request.Operation {

@@ -1,22 +1,43 @@
 package allocator
 
-import "github.com/escrowd/escrowd/internal/cluster/protocol"
+import (
+	"github.com/escrowd/escrowd/internal/base/pathname"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
 
 // admitScope reports whether the id of a call is unused, or has a grant within the call's scope. If not, it refuses the call.
-func (allocator *Allocator) admitScope(current *call) bool {
-	record, _, err := allocator.ledger.GetRecord(current.request.ID)
-	if allocator.recordError(err) {
+func (calls *callTable) admitScope(current *call) bool {
+	request := &current.request
+	record, _, err := calls.ledger.GetRecord(request.ID)
+	if calls.recordError(err) {
 		return false
 	}
-	request, grant := &current.request, record.Describe(current.request.ID)
-	if mayHaveChannel, err := allocator.ledger.MayHaveChannel(request.ID, &record, request.Scope.Channel); allocator.recordError(err) {
+	grant := record.Describe(request.ID)
+	if mayHaveChannel, err := calls.ledger.MayHaveChannel(request.ID, &record, request.Scope.Channel); calls.recordError(err) {
 		return false
 	} else if mayHaveChannel { // A repeat of the grant request then matches the record.
 		grant.Channel, request.Channel = request.Scope.Channel, ""
+	} else if record.IsAdjustment { // It has no channel.
+		grant.Channel = request.Scope.Channel
 	}
-	isAdmitted := request.Scope.HasGrant(&grant)
-	if !isAdmitted {
-		allocator.calls.completeWithCode(current, protocol.CodeOutOfScope)
+	if !request.Scope.HasGrant(&grant) {
+		calls.completeWithCode(current, protocol.CodeOutOfScope)
+		return false
 	}
-	return isAdmitted
+	return !calls.recordError(calls.applyScopedID(current, &record))
+}
+
+// applyScopedID redirects a call that would close an id for other scopes: see ledger.ResolveScopedID.
+func (calls *callTable) applyScopedID(current *call, record *ledger.Record) error {
+	request := &current.request
+	// A leader of version 8 would grant an id with a scoped closure. No leader grants an unsafe one.
+	if !request.Scope.SharesIDs || calls.GetClusterVersion() < protocol.Version9 || !pathname.IsSafe(request.ID) {
+		return nil
+	}
+	scopedID, err := calls.ledger.ResolveScopedID(request, record)
+	if scopedID != "" {
+		current.clientID, request.ID = request.ID, scopedID
+	}
+	return err
 }

@@ -56,10 +56,13 @@ func (c *EventCollector) AddRecord(stored recordlog.Record) bool {
 		c.err = c.addHeaderlessRecord(stored.Offset, string(stored.Key), body)
 	case header.eventType != protocol.EventNone:
 		event := protocol.Event{Position: getFirstPosition(stored.Offset), Type: header.eventType, TimeMillis: header.timeMillis, ChangeID: string(header.changeID)}
-		c.err = decodeEventContent(&event, stored.Key, body)
+		var grant Record
+		c.err = decodeEventContent(&event, &grant, stored.Key, &header, body)
 		for name, units := range header.rangePools() {
 			if pool := c.freed.findPool(name); (units != 0 || event.Type.IsLifecycle()) && !pool.isFreed || event.Type == protocol.EventPurged && pool.isFreed {
-				event.Pool, event.Quantity = pool.name, units
+				if event.Pool, event.Quantity = pool.name, units; grant.IsCart() {
+					event.PoolSuffixLength = grant.getPoolSuffixLength(pool.name)
+				}
 				c.addEvent(&event)
 			} else if event.Type == protocol.EventPurged {
 				c.hasPassedPurge = true

@@ -3,6 +3,8 @@ package ledger
 import (
 	"strings"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
@@ -13,6 +15,7 @@ func (ledger *Ledger) putItemEvent(id string, record *Record, cause change) {
 	summary := *record
 	summary.Items = nil
 	ledger.buffer, _ = summary.MarshalMsg(ledger.buffer[:0]) // Fails only for types that a Record does not contain.
+	ledger.buffer = msgp.AppendInt(ledger.buffer, record.getPoolSuffixLength(cause.pool))
 	prefix := itemEventRecordPrefix
 	if record.getOrder().Return != nil {
 		prefix = partEventRecordPrefix
@@ -54,8 +57,8 @@ func (pool *Pool) putLifecycleEvent(eventType protocol.EventType, units int64, s
 	pool.ledger.putDependentRecord(lifecycleRecordPrefix+pool.Name, &Record{Pool: pool.Name}, cause, body)
 }
 
-// decodeEventContent completes an event from the key and the body of its record.
-func decodeEventContent(event *protocol.Event, key, body []byte) (err error) {
+// decodeEventContent completes an event from the key and the body of its record. For the event of a grant, it also sets grant.
+func decodeEventContent(event *protocol.Event, grant *Record, key []byte, header *recordHeader, body []byte) (err error) {
 	switch {
 	case event.Type.IsLifecycle():
 		body, err = event.Sale.UnmarshalMsg(body)
@@ -65,11 +68,25 @@ func decodeEventContent(event *protocol.Event, key, body []byte) (err error) {
 	case event.Type != protocol.EventAdjusted && event.Type != protocol.EventPurged:
 		event.GrantID = strings.TrimLeft(string(key), itemEventRecordPrefix+partEventRecordPrefix)
 		event.ChangeID, event.ItemPool, _ = strings.Cut(event.ChangeID, "\x00") // See GetReleaseID.
-		var record Record
-		_, err = record.UnmarshalMsg(body)
-		record.describeGrant(event)
+		if isOutcomeKey(key) {
+			err = grant.decode(header, body)
+		} else if body, err = grant.UnmarshalMsg(body); err == nil && len(body) > 0 { // See putItemEvent.
+			event.PoolSuffixLength, _, err = msgp.ReadIntBytes(body)
+		}
+		grant.describeGrant(event)
 	}
 	return err
+}
+
+// getPoolSuffixLength returns the Event.PoolSuffixLength of a cart's event. As in Describe, an ancestor counts only if a request named it.
+func (record *Record) getPoolSuffixLength(pool string) int {
+	commonPrefix := pool
+	for index, item := range record.Items {
+		for record.getOwnQuantity(index) > 0 && !strings.HasPrefix(item.Pool, commonPrefix) {
+			commonPrefix = commonPrefix[:len(commonPrefix)-1]
+		}
+	}
+	return len(pool) - len(commonPrefix)
 }
 
 // describeGrant takes the version of the record that event wrote. For a release, cancel or expiry, the previous one does too.

@@ -133,7 +133,7 @@ func TestPageCanEndInsideACart(t *testing.T) {
 		name := fmt.Sprint(index)
 		ledger.AddPool(name, 100).AdjustLimit(100)
 		cart.Items = append(cart.Items, Item{Pool: name, Quantity: index + 1})
-		expected = append(expected, protocol.Event{Type: protocol.EventGranted, GrantID: "id", Pool: name, Quantity: index + 1})
+		expected = append(expected, protocol.Event{Type: protocol.EventGranted, GrantID: "id", Pool: name, Quantity: index + 1, PoolSuffixLength: len(name)})
 	}
 	ledger.GrantCart("id", &cart)
 	for limit := 1; limit <= protocol.MaxCartItems; limit++ {

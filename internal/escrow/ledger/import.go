@@ -109,6 +109,11 @@ func (current *importer) applyDecisions() (err error) {
 // applyEdits applies the calls that follow the decision.
 func (current *importer) applyEdits() (err error) {
 	if current.record.Outcome == protocol.OutcomeGranted && !current.record.IsAdjustment {
+		for index := range current.imported.Calls { // Such a response was for a scoped id, and never for this grant.
+			if response := current.imported.Calls[index].Response; response != nil && response.Grant.Outcome == protocol.OutcomeCancelled {
+				current.isApplied[index] = true
+			}
+		}
 		if err = current.applyLostCalls(); err != nil {
 			return err
 		}

@@ -3,36 +3,34 @@ package ledger
 import (
 	"fmt"
 
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 // GetRefusal returns what SaveRefusal has saved for a request with these parameters, or the zero Result, and whether the
 // request's id is closed. An id without refusals costs one lookup.
 func (ledger *Ledger) GetRefusal(request *protocol.Request) (refusal Result, isClosed bool, err error) {
-	value, found, err := ledger.store.GetRecord(GetRefusalMarkerKey(request.ID))
+	marker, found, err := ledger.getRefusalMarker(request.ID)
 	if !found {
 		return refusal, false, err
 	}
-	if isClosed, _, err = msgp.ReadBoolBytes(value); err != nil {
-		return refusal, false, err
-	}
-	if value, found, err = ledger.store.GetRecord(GetRefusalKey(request)); found {
+	value, found, err := ledger.store.GetRecord(GetRefusalKey(request))
+	if found {
 		refusal = decodeResult(value)
 	}
-	return refusal, isClosed, err
+	return refusal, marker.isClosedFor(request), err
 }
 
 // SaveRefusal saves the result of a request that has none yet. It outlives every pool. The refusal of a write to a grant
 // therefore closes the id: if that is unused, or a deletion makes it so, it must never be granted, because the refused
 // write could not follow. A read error saves nothing, and the store commits nothing after one.
 func (ledger *Ledger) SaveRefusal(request *protocol.Request, refusal Result) {
-	saved, isClosed, err := ledger.GetRefusal(request)
-	if err != nil || saved.Code != 0 {
+	saved, _, err := ledger.GetRefusal(request)
+	marker, _, markerErr := ledger.getRefusalMarker(request.ID)
+	if err != nil || markerErr != nil || saved.Code != 0 {
 		return
 	}
-	ledger.store.PutRecord(GetRefusalMarkerKey(request.ID), msgp.AppendBool(nil, isClosed || isWriteToGrant(request)))
+	marker.isClosed = marker.isClosed || isWriteToGrant(request)
+	ledger.putRefusalMarker(request.ID, marker)
 	ledger.store.PutRecord(GetRefusalKey(request), encodeResult(refusal))
 }
 
@@ -41,8 +39,9 @@ func (ledger *Ledger) CloseID(request *protocol.Request) {
 	if !isWriteToGrant(request) {
 		return
 	}
-	if _, isClosed, err := ledger.GetRefusal(request); err == nil && !isClosed {
-		ledger.store.PutRecord(GetRefusalMarkerKey(request.ID), msgp.AppendBool(nil, true))
+	if marker, _, err := ledger.getRefusalMarker(request.ID); err == nil && !marker.isClosed {
+		marker.isClosed = true
+		ledger.putRefusalMarker(request.ID, marker)
 	}
 }
 

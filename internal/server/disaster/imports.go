@@ -76,6 +76,7 @@ func findProvenOutcome(calls []RecordedCall) protocol.Outcome {
 	for _, call := range calls {
 		switch operation := call.Request.Operation; {
 		case call.IsUncertain() || call.IsClosure() || call.IsDecision():
+		case closesID(&call.ImportedCall): // A restricted token may have closed the id only for its own scope.
 		case call.Response != nil && call.Response.Grant.Outcome != 0:
 			return call.Response.Grant.Outcome
 		case operation != protocol.OperationCancel && rankCall(call) < 4:

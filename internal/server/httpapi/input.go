@@ -36,6 +36,9 @@ func (front *Frontend) AdmitInput(exchange *Exchange, route *Route) bool {
 	if err == nil {
 		err = exchange.checkIdempotencyKeys()
 	}
+	if err == nil {
+		err = exchange.checkPreconditions()
+	}
 	if err == nil && !route.HasBody {
 		err = exchange.parseBody().finish()
 	}
@@ -136,6 +139,19 @@ func (exchange *Exchange) checkIdempotencyKeys() error {
 	for _, key := range keys {
 		if !bytes.Equal(key, keys[0]) {
 			return fmt.Errorf("header Idempotency-Key has the values %q and %q", formatExcerpt(keys[0]), formatExcerpt(key))
+		}
+	}
+	return nil
+}
+
+// checkPreconditions rejects a conditional write, which would otherwise take effect whether or not its condition holds.
+func (exchange *Exchange) checkPreconditions() error {
+	if exchange.http.IsGet() || exchange.http.IsHead() {
+		return nil
+	}
+	for _, name := range [...]string{fasthttp.HeaderIfMatch, fasthttp.HeaderIfNoneMatch, fasthttp.HeaderIfUnmodifiedSince} {
+		if values := exchange.http.Request.Header.PeekAll(name); len(values) > 0 {
+			return fmt.Errorf("header %s=%q is not supported with method=%s: a write has no preconditions", name, formatExcerpt(values[0]), exchange.http.Method())
 		}
 	}
 	return nil

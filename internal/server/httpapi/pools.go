@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 )
+
+var errAccessRevoked = errors.New("the token's access to the pool has been revoked")
 
 func (server *Server) handleCreatePool(exchange *Exchange) {
 	request := parsePoolCreation(exchange.parseBody(), exchange.parameter, server.backend.GetCluster())
@@ -64,11 +67,16 @@ func (server *Server) handleExport(exchange *Exchange) {
 		server.refusePoolRead(exchange, code)
 		return
 	}
-	scope := exchange.scope // The lines are written after exchange has been recycled.
+	// The lines are written after exchange has been recycled.
+	pool, authorization := exchange.parameter, bytes.Clone(exchange.http.Request.Header.Peek("Authorization"))
 	exchange.WriteLines(func(output []byte) ([]byte, error) {
 		grants, err := export.ReadGrants()
+		token, isAuthenticated := server.authenticate(authorization) // After the read, which can wait for a shard.
+		if !isAuthenticated || !token.Scope.HasPool(pool) {
+			return append(problemUnauthorized.appendDocument(output, "the export is incomplete: "+errAccessRevoked.Error()), '\n'), errAccessRevoked
+		}
 		for index := range grants {
-			if (state == protocol.StateNone || grants[index].State == state) && isGrantInScope(scope, &grants[index]) {
+			if (state == protocol.StateNone || grants[index].State == state) && isGrantInScope(token.Scope, &grants[index]) {
 				output = append(appendGrantStatus(output, grants[index].ID, &grants[index]), '\n')
 			}
 		}

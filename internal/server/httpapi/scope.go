@@ -95,7 +95,7 @@ func applyScope(scope credentials.Scope, request *protocol.Request) error {
 		}
 	}
 	if request.ID != "" {
-		request.Scope = &protocol.GrantScope{PoolPrefix: scope.PoolPrefix, Channel: scope.Channel}
+		request.Scope = &protocol.GrantScope{PoolPrefix: scope.PoolPrefix, Channel: scope.Channel, SharesIDs: scope.IDPrefix == ""}
 	}
 	return nil
 }
@@ -105,5 +105,12 @@ func isGrantInScope(scope credentials.Scope, grant *protocol.Grant) bool {
 }
 
 func isEventInScope(scope credentials.Scope, event *protocol.Event) bool {
-	return scope.HasPool(event.Pool) && (event.GrantID == "" || isGrantInScope(scope, &protocol.Grant{ID: event.GrantID, Pool: event.Pool, Channel: event.Channel}))
+	switch {
+	case !scope.HasPool(event.GetCommonPoolPrefix()):
+		return false
+	case event.GrantID != "":
+		return isGrantInScope(scope, &protocol.Grant{ID: event.GrantID, Pool: event.Pool, Channel: event.Channel})
+	default:
+		return event.Type != protocol.EventAdjusted || scope.HasID(event.ChangeID)
+	}
 }

@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// A write to an unused id closes it, so that a delayed grant request cannot follow. If the token shares its ids with other
+// scopes, that closure applies only to the grant requests within its scope, and its results are saved under a scoped id.
+
+// refusalMarker is the value of GetRefusalMarkerKey.
+type refusalMarker struct {
+	isClosed bool
+	// closedScopes only grows, because a scoped id contains an index in it.
+	closedScopes []protocol.GrantScope
+}
+
+func (ledger *Ledger) getRefusalMarker(id string) (marker refusalMarker, found bool, err error) {
+	value, found, err := ledger.store.GetRecord(GetRefusalMarkerKey(id))
+	if found {
+		marker.isClosed, value, err = msgp.ReadBoolBytes(value)
+	}
+	for found && err == nil && len(value) > 0 {
+		var scope protocol.GrantScope
+		value, err = scope.UnmarshalMsg(value)
+		marker.closedScopes = append(marker.closedScopes, scope)
+	}
+	return marker, found && err == nil, err
+}
+
+func (ledger *Ledger) putRefusalMarker(id string, marker refusalMarker) {
+	value := msgp.AppendBool(nil, marker.isClosed)
+	for _, scope := range marker.closedScopes {
+		value, _ = scope.MarshalMsg(value) // Fails only for types that a GrantScope does not contain.
+	}
+	ledger.store.PutRecord(GetRefusalMarkerKey(id), value)
+}
+
+func (marker *refusalMarker) isClosedFor(request *protocol.Request) bool {
+	return marker.isClosed || request.Operation == protocol.OperationGrant && slices.ContainsFunc(marker.closedScopes, func(scope protocol.GrantScope) bool {
+		return scope.HasGrant(&protocol.Grant{Pool: request.Pool, Cart: request.Cart, Channel: request.Channel})
+	})
+}
+
+// ResolveScopedID returns the id under which request must run, or "" for request.ID, whose record is record. A write to an
+// unused id saves the closure for request.Scope.
+func (ledger *Ledger) ResolveScopedID(request *protocol.Request, record *Record) (scopedID string, err error) {
+	isUnused, isWrite := record.Outcome == 0, isWriteToGrant(request)
+	if !isUnused && record.Outcome != protocol.OutcomeCancelled || !isWrite && request.Operation != protocol.OperationGetGrant {
+		return "", nil
+	}
+	marker, _, err := ledger.getRefusalMarker(request.ID)
+	index := slices.Index(marker.closedScopes, *request.Scope)
+	if err != nil || index < 0 && (!isUnused || !isWrite || marker.isClosed) {
+		return "", err
+	}
+	if index < 0 {
+		index, marker.closedScopes = len(marker.closedScopes), append(marker.closedScopes, *request.Scope)
+		ledger.putRefusalMarker(request.ID, marker)
+	}
+	scoped := *request
+	if scoped.ID = GetRefusalMarkerKey(request.ID) + "\x00#" + strconv.Itoa(index); isUnused {
+		return scoped.ID, nil
+	}
+	// The id has since been cancelled for every scope. Only the results from before that are under the scoped id.
+	_, hasResult, err := ledger.GetRecord(scoped.ID)
+	if err == nil && !hasResult {
+		var refusal Result
+		refusal, _, err = ledger.GetRefusal(&scoped)
+		hasResult = refusal.Code != 0
+	}
+	if !hasResult {
+		return "", err
+	}
+	return scoped.ID, err
+}
