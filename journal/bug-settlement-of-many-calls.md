@@ -12,7 +12,7 @@ One id's calls were one request, which exceeded the limit of a body.
 
 ## Fix
 
-They are paged. The leader collects the pages in memory, and still applies them in one batch.
+They are paged. The leader collects the pages in memory, and checks them together. One batch of 59,000 lost calls then outlasted its leader each time, so they are now saved 1,000 at a time.
 
 ## Test
 

@@ -246,6 +246,8 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 			return false, errMissingGrant
 		}
 		return current.importCancel(call), nil
+	case !current.found && call.IsSoldOut(): // An amendment gets the refusal of its grant too, which the file need not have.
+		return false, nil
 	case !current.found:
 		return false, errMissingGrant
 	case operation == protocol.OperationConfirm:

@@ -21,6 +21,8 @@ const (
 	maxListedErrors = 20
 	// maxPagingAttempts bounds the repeats of an import that spans several requests. A new leader lacks its first pages.
 	maxPagingAttempts = 5
+	// maxCallsPerBatch keeps one id's lost calls from making a batch that outlasts its leader.
+	maxCallsPerBatch = 1000
 )
 
 // sendImports sets the results. It fails if any has a conflict.
@@ -32,6 +34,34 @@ func (s *settlement) sendImports(imports []*plannedImport, isDryRun bool) error 
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// commitFirstCalls saves the acknowledged calls of a long import in several batches, in the order of their lines. The import
+// then takes them for inherited ones. It stops at a batch that has a conflict without the other calls.
+func (s *settlement) commitFirstCalls(planned *plannedImport) error {
+	if planned.result.AddedCount <= maxCallsPerBatch {
+		return nil
+	}
+	var decisions, additions, calls []protocol.ImportedCall
+	for _, call := range planned.Calls {
+		switch request := &call.Request; {
+		case call.IsDecision():
+			decisions = append(decisions, call)
+		case call.IsUncertain() && request.Operation == protocol.OperationAmend && slices.ContainsFunc(request.Cart.Items, func(item protocol.Item) bool { return item.Quantity > 0 }):
+			additions = append(additions, call)
+		case call.IsSuccess() && rankCall(RecordedCall{ImportedCall: call}) <= 2 || call.IsSoldOut():
+			calls = append(calls, call)
+		}
+	}
+	slices.SortStableFunc(calls, func(left, right protocol.ImportedCall) int { return cmp.Compare(left.LineNumber, right.LineNumber) })
+	for chunk := range slices.Chunk(calls, maxCallsPerBatch) {
+		batch := &plannedImport{Import: planned.Import, shard: planned.shard}
+		batch.Calls, batch.HoldAction = slices.Concat(decisions, chunk, additions), protocol.HoldRestartTTL
+		if err := s.exchangeImports([]*plannedImport{batch}, false); err != nil || batch.result.Conflict != "" {
+			return err
+		}
+	}
+	return nil
 }
 
 // importPage is the whole or a part of a plannedImport.

@@ -17,19 +17,22 @@ func (s *settlement) addRecordedSales() {
 	}
 	for name, requests := range byPool {
 		if pool := s.getPool(name); !pool.IsDeleted {
-			pool.addLostSaleCalls(requests)
+			pool.addLostSaleCalls(requests, s.inheritedUntilMillis)
 		}
 	}
 }
 
-// addLostSaleCalls stamps them in the order of the file. A new incarnation inherits only the calls in force, so an unknown
-// call that precedes a known one of its kind is superseded, and gets a stamp below all others.
-func (pool *poolSum) addLostSaleCalls(requests []*protocol.Request) {
+// addLostSaleCalls stamps them in the order of the file, above the inherited calls and below those since the recovery. An
+// unknown call that precedes a known one of its kind is superseded, and gets a stamp below all others.
+func (pool *poolSum) addLostSaleCalls(requests []*protocol.Request, inheritedUntilMillis int64) {
 	isKnown, isListed := map[[16]byte]bool{}, map[[16]byte]bool{}
 	var latestMillis int64
 	for _, sale := range pool.Sales {
 		for _, call := range sale.Calls {
-			isKnown[call.IDHash], latestMillis = true, max(latestMillis, call.TimeMillis)
+			// A stamp can be ahead of its record's time by one millisecond for each earlier call.
+			if isKnown[call.IDHash] = true; call.TimeMillis <= inheritedUntilMillis+protocol.MaxSaleCalls {
+				latestMillis = max(latestMillis, call.TimeMillis)
+			}
 		}
 	}
 	var calls []protocol.SaleCall

@@ -53,6 +53,8 @@ type settlement struct {
 	pools        map[string]*poolSum
 	// deletions has an element for each shard with a tombstone.
 	deletions map[topology.ShardID]*shardDeletions
+	// inheritedUntilMillis is the Unix time of the last record that any frozen shard has inherited.
+	inheritedUntilMillis int64
 	// hasPendingWrite holds the ids whose confirm or extension got no response.
 	hasPendingWrite map[string]bool
 	result          SettleResult
@@ -107,6 +109,11 @@ func (s *settlement) commitImports(imports []*plannedImport) error {
 		phases[phase] = append(phases[phase], planned)
 	}
 	for _, phase := range phases {
+		for _, planned := range phase {
+			if err := s.commitFirstCalls(planned); err != nil {
+				return err
+			}
+		}
 		if err := s.sendImports(phase, false); err != nil {
 			return err
 		}
@@ -127,6 +134,7 @@ func (s *settlement) findFrozenShards() error {
 	}))
 	for _, shard := range s.Cluster.ListShards() {
 		if report := reports[shard]; err == nil && report.Phase != protocol.PhaseActive {
+			s.inheritedUntilMillis = max(s.inheritedUntilMillis, report.KnownUntilMillis)
 			s.frozenShards, s.result.Shards = append(s.frozenShards, shard), append(s.result.Shards, s.describeShard(shard, report))
 		}
 	}

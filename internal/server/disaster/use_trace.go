@@ -159,7 +159,7 @@ func (trace *useTrace) followDecision(index int, call *RecordedCall) {
 func (trace *useTrace) followEdit(index int, call *RecordedCall) error {
 	named := listPoolNames(slices.Concat(call.Request.ListItems(), call.ListReportedItems()))
 	use := trace.findPoolOwner(named)
-	if !call.IsSuccess() || closesID(&call.ImportedCall) {
+	if !call.IsSuccess() || closesID(&call.ImportedCall) || isEmptyRelease(call) {
 		if trace.current != nil && call.IsUncertain() && call.Request.Operation == protocol.OperationAmend {
 			trace.current.possiblePools = addDistinctPools(trace.current.possiblePools, trace.addAncestors(named))
 		}
@@ -189,10 +189,15 @@ func (trace *useTrace) followEdit(index int, call *RecordedCall) error {
 	return nil
 }
 
+// isEmptyRelease reports whether call has succeeded without a unit, as it does on a refused or cancelled id with any pool.
+func isEmptyRelease(call *RecordedCall) bool {
+	return call.Request.Operation == protocol.OperationRelease && call.Response != nil && call.IsSuccess() && call.Response.Released == 0
+}
+
 // listTakenPools returns the pools in which a successful call shows units of its id.
 func (trace *useTrace) listTakenPools(call *RecordedCall) []string {
 	switch {
-	case call.Response != nil && call.Response.Grant.Outcome == protocol.OutcomeSoldOut:
+	case !call.IsSuccess() || isEmptyRelease(call) || call.Response != nil && call.Response.Grant.Outcome == protocol.OutcomeSoldOut:
 		return nil
 	case call.IsDecision():
 		return trace.addAncestors(listPoolNames(call.ListReportedItems()))

@@ -127,7 +127,7 @@ func (s *settlement) selectLastUse(group *callGroup) error {
 		switch {
 		case isSelected:
 		case use == nil:
-			isSelected = group.probe.IsPermanent && call.Request.Operation == protocol.OperationCancel
+			isSelected = group.probe.IsPermanent && call.Request.Operation == protocol.OperationCancel || isEmptyRelease(&call)
 		case call.IsDecision(): // The shard names a second use with a live pool as a conflict.
 			isSelected = trace.findDecidedUse(&call) == use || s.hasLivePool(trace.findDecidedUse(&call).listLifetimePools()) && (!call.IsUncertain() || !use.isCertain())
 		default:
@@ -159,7 +159,7 @@ func (trace *useTrace) assignCall(use *idUse, index int, call *RecordedCall) (is
 	reported, named := listPoolNames(call.ListReportedItems()), listPoolNames(call.Request.ListItems())
 	followsProof := index > use.proofIndex
 	switch {
-	case hasCommonPool(reported, use.pools) || trace.hasLivePool(trace.addAncestors(reported)):
+	case hasCommonPool(reported, use.pools) || len(reported) > 0 && trace.hasLivePool(slices.Concat(reported, trace.listTakenPools(call))):
 		return true, false
 	case len(reported) > 0 && followsProof && use.request != nil && call.Request.Operation == protocol.OperationConfirm:
 		call.Response = nil // A frozen shard has replayed the earlier use's confirm, and the application relies on it.
@@ -171,7 +171,7 @@ func (trace *useTrace) assignCall(use *idUse, index int, call *RecordedCall) (is
 	case followsProof || call.IsSuccess() && hasCommonPool(named, use.pools):
 		return true, false
 	case call.IsSuccess() && len(named) > 0:
-		return trace.hasLivePool(trace.addAncestors(named)), false
+		return trace.hasLivePool(trace.listTakenPools(call)), false
 	}
 	followsAttempt, deletionLine := index > use.attemptIndex, trace.getDeletionLine(trace.earlierPools)
 	switch {

@@ -299,3 +299,37 @@ func TestReleaseBeforeItsGrantIsAmbiguousOnlyAcrossACompactedDeletion(t *testing
 	scenario.settle(makeFile(deletion, release, grant))
 	scenario.expectOrder(id, protocol.StateConfirmed, 2)
 }
+
+func TestLostOpenPrecedesACloseSinceTheRecovery(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+	scenario.expectCode(protocol.CodeOK, 0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "first", 0))
+	scenario.RunFor(witnessDelay)
+	restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+	open := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0))
+	scenario.rollBackSite(restoreDisks)
+	scenario.RunFor(witnessDelay)
+	scenario.expectCode(protocol.CodeOK, 0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "second", 0))
+	scenario.settle(makeFile(open))
+	scenario.expectCode(protocol.CodePoolClosed, 0, makeGrant(scenario.MakeID(0), 1))
+}
+
+func TestCallsWithoutUnitsKeepNoUseOfAnIDAlive(t *testing.T) {
+	scenario, cancelledID, restoreDisks := newFridayOrder(t, 1)
+	refusedID := scenario.MakeID(0)
+	refused, emptyRelease := makePoolGrant(refusedID, "section", 1), protocol.Request{Operation: protocol.OperationRelease, ID: cancelledID, Pool: showPool}
+	lines := []disaster.RecordedCall{scenario.recordWrite(0, makeChild("section", showPool, 0)), makeLine(refused, new(scenario.expectCode(protocol.CodeSoldOut, 0, refused).Response))}
+	for _, request := range []protocol.Request{
+		{Operation: protocol.OperationRelease, ID: refusedID, Pool: "section"}, {Operation: protocol.OperationCancel, ID: refusedID},
+		makeForcedDeletion("section"), makeGrant(refusedID, 2),
+		makeForcedDeletion("friday"), {Operation: protocol.OperationCancel, ID: cancelledID}, emptyRelease,
+	} {
+		lines = append(lines, scenario.recordWrite(0, request))
+	}
+	lines = append(lines, makeLine(makeAmendment(scenario.MakeID(0), "more", map[string]int64{showPool: 1}), &protocol.Response{Code: protocol.CodeSoldOut}))
+	scenario.rollBackSite(restoreDisks)
+	scenario.settle(makeFile(lines...))
+	scenario.expectOrder(refusedID, protocol.StateConfirmed, 2)
+	scenario.expectCode(protocol.CodeCancelled, 0, makeGrant(cancelledID, 1))
+	scenario.require(scenario.expectCode(protocol.CodeOK, 0, emptyRelease).Response.Replayed, "the release of a cancelled id was not imported")
+}
