@@ -139,6 +139,8 @@ type RecoveryReport struct {
 	MaxClusterVersion Version
 	// CopyAges accompanies Logs.
 	CopyAges []CopyAge
+	// StartedAtMillis accompanies Phase. It is the Unix time from which a new incarnation has decided calls, or 0 if that is unknown.
+	StartedAtMillis int64
 }
 
 // StoredLog describes the committed record log of one incarnation, up to the end of a batch.

@@ -967,8 +967,8 @@ func (z *RecoveryPool) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendString(o, z.Problem)
 	o = msgp.AppendBool(o, z.IsFinal)
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
@@ -1049,6 +1049,7 @@ func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.StartedAtMillis)
 	return
 }
 
@@ -1396,6 +1397,14 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StartedAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartedAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1444,6 +1453,7 @@ func (z *RecoveryReport) Msgsize() (s int) {
 	for za0008 := range z.CopyAges {
 		s += z.CopyAges[za0008].Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 

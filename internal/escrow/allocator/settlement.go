@@ -48,6 +48,7 @@ func (settler *settler) executeStep(current *call) {
 		settler.executeSettlementStep(request, report)
 	}
 	identity := settler.ledger.GetIdentity()
+	report.StartedAtMillis = identity.StartedAtMillis
 	if report.Phase, report.KnownUntilMillis = identity.Phase, identity.KnownUntilMillis; identity.Phase == protocol.PhaseCopying {
 		report.Log = settler.RecordLog.DescribeRecordLog()
 	}

@@ -111,6 +111,8 @@ type Identity struct {
 	UncountedLength int64
 	// HasUnsettledLoss says that no activation record follows the last start record before IndexedLength.
 	HasUnsettledLoss bool
+	// StartedAtMillis is the Unix time of the first record of a new incarnation, or 0 if an earlier release has written that.
+	StartedAtMillis int64
 }
 
 // PoolRow is a shard's durable part of a pool, links aside.

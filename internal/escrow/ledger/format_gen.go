@@ -724,8 +724,8 @@ func (z HandoffTotals) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendInt(o, z.FormatVersion)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendBool(o, z.IsRegistered)
@@ -759,6 +759,7 @@ func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.UncountedLength)
 	o = msgp.AppendBool(o, z.HasUnsettledLoss)
+	o = msgp.AppendInt64(o, z.StartedAtMillis)
 	return
 }
 
@@ -992,6 +993,14 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StartedAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartedAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1010,7 +1019,7 @@ func (z *Identity) Msgsize() (s int) {
 	for za0002 := range z.Retirements {
 		s += z.Retirements[za0002].Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LogStarts) * (23 + msgp.Uint32Size + msgp.Int64Size)) + msgp.Int64Size + msgp.BoolSize
+	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LogStarts) * (23 + msgp.Uint32Size + msgp.Int64Size)) + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }
 

@@ -70,8 +70,8 @@ type importer struct {
 	reportedQuantities map[string]int64
 	// earlierPools are those of an erased record that the import replaces.
 	earlierPools []string
-	// lastExchangeLine is that of the last saved addition, if a compaction may have dropped the results of earlier calls.
-	lastExchangeLine int
+	// firstExchangeLine is that of the first saved amendment with a live pool, if a compaction may have dropped the results of earlier calls.
+	firstExchangeLine int
 	// callIndex is that of the call that an error concerns.
 	callIndex int
 }

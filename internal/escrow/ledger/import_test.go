@@ -68,7 +68,7 @@ func TestImportSkipsCompactedCallsBeforeAnExchange(t *testing.T) {
 		{Operation: protocol.OperationGrant, ID: "order", Pool: "friday", Quantity: 3},
 		{Operation: protocol.OperationRelease, ID: "order", ReleaseID: "refund", Quantity: 1},
 		makeAmendment("more", protocol.Item{Pool: "friday", Quantity: 1}),
-		makeAmendment("exchange", protocol.Item{Pool: "friday", Quantity: -3}, protocol.Item{Pool: poolName, Quantity: 3}),
+		makeAmendment("exchange", protocol.Item{Pool: "friday", Quantity: -2}, protocol.Item{Pool: poolName, Quantity: 3}),
 	} {
 		imported.Calls = append(imported.Calls, protocol.ImportedCall{Request: request, LineNumber: index + 1})
 	}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -42,7 +44,7 @@ func (current *importer) loadRecord() (err error) {
 	switch current.record, current.found, err = current.GetRecord(current.id); {
 	case err != nil:
 	case current.found:
-		return current.findLastExchange()
+		return current.findFirstExchange()
 	case current.imported.ContinuesRecord:
 		current.record, _, current.found, err = current.getLastRecord(current.id)
 	default:
@@ -62,7 +64,7 @@ func (current *importer) markReuse() error {
 // GetCompactedPurgeTime returns the Unix time of an inherited purge of pool whose event retention has ended, or else 0.
 func (ledger *Ledger) GetCompactedPurgeTime(pool string, retention time.Duration) (timeMillis int64, err error) {
 	header, _, _, err := ledger.readRecord(purgeRecordPrefix + pool)
-	isInherited := header.timeMillis <= ledger.identity.KnownUntilMillis || len(ledger.identity.LogStarts) > 1 // After an unsettled loss, that time is the earlier one's.
+	isInherited := header.timeMillis < cmp.Or(ledger.identity.StartedAtMillis, math.MaxInt64)
 	if isInherited && header.timeMillis+retention.Milliseconds() <= ledger.wallMillis {
 		timeMillis = header.timeMillis
 	}
@@ -134,13 +136,13 @@ func (current *importer) isCallSaved(call *protocol.ImportedCall) (found bool, e
 	return found, err
 }
 
-func (current *importer) findLastExchange() error {
+func (current *importer) findFirstExchange() error {
 	for index := 0; current.imported.MayBeCompacted && index < len(current.imported.Calls); index++ {
-		if call := &current.imported.Calls[index]; call.Request.Operation == protocol.OperationAmend && hasAddition(&call.Request) {
+		if call := &current.imported.Calls[index]; call.Request.Operation == protocol.OperationAmend && !current.areAllDeleted(call.Request.Cart.Items) {
 			if isSaved, err := current.isCallSaved(call); err != nil {
 				return err
 			} else if isSaved {
-				current.lastExchangeLine = max(current.lastExchangeLine, call.LineNumber)
+				current.firstExchangeLine = min(cmp.Or(current.firstExchangeLine, call.LineNumber), call.LineNumber)
 			}
 		}
 	}
@@ -150,20 +152,22 @@ func (current *importer) findLastExchange() error {
 // predatesExchange reports whether call was made while the grant had only pools that are now deleted. The inherited record
 // then reflects it, although cluster version 8 lets a compaction drop its result.
 func (current *importer) predatesExchange(call *protocol.ImportedCall) bool {
-	areDeleted := func(items []protocol.Item) bool {
-		return len(items) > 0 && !slices.ContainsFunc(items, func(item protocol.Item) bool {
-			return slices.ContainsFunc(append([]string{item.Pool}, current.getAncestors(item.Pool)...), func(pool string) bool { return !current.isPoolDeleted([]byte(pool)) })
-		})
-	}
 	switch request, record := &call.Request, &current.record; {
-	case call.LineNumber >= current.lastExchangeLine || !areDeleted(record.listRequestedItems()):
+	case call.LineNumber >= current.firstExchangeLine || !current.areAllDeleted(record.listRequestedItems()):
 		return false
 	case request.Operation == protocol.OperationRelease:
 		index := record.findReleasedIndex(request)
-		return index >= 0 && areDeleted([]protocol.Item{{Pool: record.Items[index].Pool}}) && request.Quantity > record.getOwnRemaining(index)
+		return index >= 0 && current.areAllDeleted([]protocol.Item{{Pool: record.Items[index].Pool}})
 	case request.Operation == protocol.OperationAmend && call.ListReportedItems() == nil:
-		return areDeleted(request.Cart.Items)
+		return current.areAllDeleted(request.Cart.Items)
 	default:
-		return (request.Operation == protocol.OperationAmend || request.Operation == protocol.OperationExtend) && areDeleted(call.ListReportedItems())
+		return (request.Operation == protocol.OperationAmend || request.Operation == protocol.OperationExtend) && current.areAllDeleted(call.ListReportedItems())
 	}
+}
+
+// areAllDeleted includes the ancestors, and reports false for no items.
+func (current *importer) areAllDeleted(items []protocol.Item) bool {
+	return len(items) > 0 && !slices.ContainsFunc(items, func(item protocol.Item) bool {
+		return slices.ContainsFunc(append([]string{item.Pool}, current.getAncestors(item.Pool)...), func(pool string) bool { return !current.isPoolDeleted([]byte(pool)) })
+	})
 }

@@ -51,6 +51,7 @@ func (pool *Pool) saveSaleRecord() {
 func (ledger *Ledger) FinishCopy(recoveryNumber uint32, limit protocol.KnownUntilLimit) {
 	value, _ := limit.MarshalMsg(msgp.AppendUint32(nil, recoveryNumber)) // Earlier builds read only the number.
 	ledger.store.PutRecord(startRecordPrefix, value)
+	ledger.identity.StartedAtMillis = ledger.wallMillis
 	ledger.SetPhase(protocol.PhaseIndexing)
 }
 

@@ -36,8 +36,8 @@ func (s *settlement) sendImports(imports []*plannedImport, isDryRun bool) error 
 	return errors.Join(errs...)
 }
 
-// commitFirstCalls saves the acknowledged calls of a long import in several batches, in the order of their lines. The import
-// then takes them for inherited ones. It stops at a batch that has a conflict without the other calls.
+// commitFirstCalls saves the acknowledged calls of a long import in several batches, in the order of their lines, and removes
+// them from planned. It stops at a batch that has a conflict without the other calls.
 func (s *settlement) commitFirstCalls(planned *plannedImport) error {
 	if planned.result.AddedCount <= maxCallsPerBatch {
 		return nil
@@ -54,13 +54,21 @@ func (s *settlement) commitFirstCalls(planned *plannedImport) error {
 		}
 	}
 	slices.SortStableFunc(calls, func(left, right protocol.ImportedCall) int { return cmp.Compare(left.LineNumber, right.LineNumber) })
+	isSaved := map[int]bool{}
 	for chunk := range slices.Chunk(calls, maxCallsPerBatch) {
 		batch := &plannedImport{Import: planned.Import, shard: planned.shard}
 		batch.Calls, batch.HoldAction = slices.Concat(decisions, chunk, additions), protocol.HoldRestartTTL
-		if err := s.exchangeImports([]*plannedImport{batch}, false); err != nil || batch.result.Conflict != "" {
+		if err := s.exchangeImports([]*plannedImport{batch}, false); err != nil {
 			return err
+		} else if batch.result.Conflict != "" {
+			break
+		}
+		for _, call := range chunk {
+			isSaved[call.LineNumber] = true
 		}
 	}
+	planned.Calls = slices.DeleteFunc(planned.Calls, func(call protocol.ImportedCall) bool { return isSaved[call.LineNumber] })
+	planned.lineNumbers = slices.DeleteFunc(planned.lineNumbers, func(lineNumber int) bool { return isSaved[lineNumber] })
 	return nil
 }
 

@@ -17,20 +17,19 @@ func (s *settlement) addRecordedSales() {
 	}
 	for name, requests := range byPool {
 		if pool := s.getPool(name); !pool.IsDeleted {
-			pool.addLostSaleCalls(requests, s.inheritedUntilMillis)
+			pool.addLostSaleCalls(requests, s.startedAtMillis)
 		}
 	}
 }
 
 // addLostSaleCalls stamps them in the order of the file, above the inherited calls and below those since the recovery. An
 // unknown call that precedes a known one of its kind is superseded, and gets a stamp below all others.
-func (pool *poolSum) addLostSaleCalls(requests []*protocol.Request, inheritedUntilMillis int64) {
+func (pool *poolSum) addLostSaleCalls(requests []*protocol.Request, startedAtMillis int64) {
 	isKnown, isListed := map[[16]byte]bool{}, map[[16]byte]bool{}
 	var latestMillis int64
 	for _, sale := range pool.Sales {
 		for _, call := range sale.Calls {
-			// A stamp can be ahead of its record's time by one millisecond for each earlier call.
-			if isKnown[call.IDHash] = true; call.TimeMillis <= inheritedUntilMillis+protocol.MaxSaleCalls {
+			if isKnown[call.IDHash] = true; call.TimeMillis < startedAtMillis {
 				latestMillis = max(latestMillis, call.TimeMillis)
 			}
 		}

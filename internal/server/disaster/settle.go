@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -53,8 +54,8 @@ type settlement struct {
 	pools        map[string]*poolSum
 	// deletions has an element for each shard with a tombstone.
 	deletions map[topology.ShardID]*shardDeletions
-	// inheritedUntilMillis is the Unix time of the last record that any frozen shard has inherited.
-	inheritedUntilMillis int64
+	// startedAtMillis is the earliest known protocol.RecoveryReport.StartedAtMillis of the frozen shards.
+	startedAtMillis int64
 	// hasPendingWrite holds the ids whose confirm or extension got no response.
 	hasPendingWrite map[string]bool
 	result          SettleResult
@@ -73,7 +74,7 @@ func (s *settlement) findFrozenHome(id string) (home topology.ShardID, isFrozen 
 
 // Settle ends the quarantine of every pool. It changes nothing until a dry run has found no conflict and no deficit.
 func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
-	s := &settlement{Coordinator: c, options: options, hasPendingWrite: map[string]bool{}}
+	s := &settlement{Coordinator: c, options: options, hasPendingWrite: map[string]bool{}, startedAtMillis: math.MaxInt64}
 	if err := s.findFrozenShards(); err != nil || len(s.frozenShards) == 0 {
 		return s.result, err
 	}
@@ -134,7 +135,7 @@ func (s *settlement) findFrozenShards() error {
 	}))
 	for _, shard := range s.Cluster.ListShards() {
 		if report := reports[shard]; err == nil && report.Phase != protocol.PhaseActive {
-			s.inheritedUntilMillis = max(s.inheritedUntilMillis, report.KnownUntilMillis)
+			s.startedAtMillis = min(s.startedAtMillis, cmp.Or(report.StartedAtMillis, math.MaxInt64))
 			s.frozenShards, s.result.Shards = append(s.frozenShards, shard), append(s.result.Shards, s.describeShard(shard, report))
 		}
 	}

@@ -228,7 +228,10 @@ func TestImportedGrantAdmitsOnlyTheTokenThatMayHaveSentIt(t *testing.T) {
 }
 
 func TestSettlementRestoresTheSaleCallsThatEverySiteHasLost(t *testing.T) {
-	scenario, _, restoreDisks := newFridayOrder(t, 1)
+	scenario, _, _ := newFridayOrder(t, 1)
+	scenario.expectCode(protocol.CodeOK, 0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "inherited", 0))
+	scenario.RunFor(witnessDelay)
+	restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
 	open := scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0)
 	lines := []disaster.RecordedCall{scenario.recordWrite(0, open), scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))}
 	scenario.rollBackSite(restoreDisks)
