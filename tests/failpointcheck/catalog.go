@@ -166,7 +166,7 @@ var failpoints = []entry{
 	{"timeout_confirms_watermarks", "testing/sim", "TestMoveRevertedDuringACutSellsNothing"},
 	{"local_witnesses_without_records", "testing/sim", "TestOneSiteOnOldDisksWithAWipedWitnessSellsNothing"},
 	{"outdated_record_counted", "testing/sim", "TestUndrainedWitnessesConfirmNothingWhileTheirSuccessorsAreDown"},
-	{"halted_witness_confirms", "testing/sim", "TestHaltWithdrawsAConfirmation"},
+	{"halted_witness_confirms", "testing/sim", "TestWitnessesThatHaltBesideEmptyDisksConfirmNothing"},
 	{"watermark_needs_record", "testing/sim", "TestSequenceWithAPromotedSpareLosesNothing"},
 	{"watermark_needs_record", "replication/shard", "TestWatermarkOfAPromotedSpareWithoutARecordHaltsRestoredVoters"},
 	{"witness_watermark_ignored", "testing/sim", "TestRestoredWitnessWithoutAReplicaHaltsRestoredVoters"},

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
@@ -43,13 +44,17 @@ func TestSurvivingWatermarkOfAPromotedSpareHaltsRestoredVoters(t *testing.T) {
 	s.requireNoLeader(2 * time.Second)
 }
 
-// The spare is not one of the first maxLocalWitnesses nodes, so its snapshot has neither a replica nor a record.
+// The spare gets no report at first, so its snapshot has neither a replica nor a record.
 func TestWatermarkOfAPromotedSpareWithoutARecordHaltsRestoredVoters(t *testing.T) {
 	s := newTestSite(t, 1, newTestCluster(recovery.MaxLocalWitnesses, 1, 3))
 	s.writeInterval = 200 * time.Millisecond
+	s.isDropped = func(_, to topology.NodeID, sent *envelope) bool {
+		return to == recovery.MaxLocalWitnesses && sent.Witness != nil && sent.Witness.Evidence.Committed.Index > 0
+	}
 	s.startAll()
 	s.runFor(3 * reportInterval)
 	snapshots := s.cloneDisks()
+	s.isDropped = nil
 	s.setDrained(2, true)
 	s.waitForVoters(20*time.Second, 0, 1, recovery.MaxLocalWitnesses)
 	s.nodes[recovery.MaxLocalWitnesses].restartWith(s.nodes[recovery.MaxLocalWitnesses].fs) // Erases the watermarks of the reports during the drain.

@@ -206,3 +206,26 @@ func TestWitnessesMarkedAsOldConfirmNothingAfterAPowerLoss(t *testing.T) {
 	scenario.startNodes(nodes)
 	scenario.requireNoLoss(0, grant)
 }
+
+// Each of the two witnesses halts beside empty disks, so no quorum of logs lacks a commit.
+func TestWitnessesThatHaltBesideEmptyDisksConfirmNothing(t *testing.T) {
+	t.Parallel()
+	scenario := newRollbackScenario(t, 3, 5, 3)
+	remoteNodes := scenario.ListSiteNodes(1)
+	restoredNodes := slices.Concat(initialVoters, remoteNodes[:2])
+	restoreOld, grant := scenario.BackUpDisks(restoredNodes), scenario.grantAtShard(0, 5)
+	for _, index := range []int{1, 3} {
+		scenario.grantAtShard(topology.MakeShardID(1, index), 1)
+	}
+	scenario.RunFor(witnessDelay)
+	scenario.stopAndBackUp((*Simulator).Crash, restoredNodes)
+	restoreOld()
+	scenario.wipeNodes(remoteNodes[2:]...)
+	scenario.startNodes(remoteNodes[:2])
+	scenario.RunFor(3 * time.Second)
+	scenario.requireHalt(remoteNodes[0], topology.MakeShardID(1, 3))
+	scenario.requireHalt(remoteNodes[1], topology.MakeShardID(1, 1))
+	scenario.wipeNodes(scenario.ListSiteNodes(2)...)
+	scenario.startNodes(initialVoters)
+	scenario.requireNoLoss(0, grant)
+}
