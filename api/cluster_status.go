@@ -44,14 +44,18 @@ type NodeStatus struct {
 	// MinClusterVersion and MaxClusterVersion are the range that the build supports, or 0 if the node is unreachable.
 	MinClusterVersion int `json:"min_cluster_version,omitzero"`
 	MaxClusterVersion int `json:"max_cluster_version,omitzero"`
+	// DrainUnknownAt lists, for a drained node, the other responding nodes whose configuration lacks the drain.
+	DrainUnknownAt []string `json:"drain_unknown_at,omitempty"`
 }
 
 // ShardStatus is a shard and its state. Its Leader is "" unless a responding node leads it.
 type ShardStatus struct {
 	Shard
 	State string `json:"state"`
-	// Voters has both the old and the new ones during a change. It is empty if no replica of the shard responds.
+	// Voters has both the old and the new ones during a change. It is empty if no replica of the shard responds, unless Unregistered is set.
 	Voters []string `json:"voters"`
+	// Unregistered is set for an added shard that is known never to have served.
+	Unregistered bool `json:"unregistered,omitzero"`
 	// Positions lists the responding replicas and, if the shard does not serve, its witnesses.
 	Positions []LogPosition `json:"positions"`
 	// Copy is set if the shard has a serving leader, and the cluster several sites.

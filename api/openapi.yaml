@@ -644,6 +644,7 @@ paths:
                 required: [cluster_version]
                 properties: {cluster_version: {type: integer}}
         "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/shards/{shard}/vouch:
     post:
@@ -1121,6 +1122,7 @@ components:
               version: {type: string, description: Empty if the node is unreachable.}
               min_cluster_version: {type: integer, description: The lowest that the build supports.}
               max_cluster_version: {type: integer, description: The highest that the build supports.}
+              drain_unknown_at: {type: array, items: {type: string}, description: The other responding nodes whose configuration lacks this node's drain.}
         shards:
           type: array
           items:
@@ -1135,6 +1137,7 @@ components:
               term: {type: integer}
               leader_missing: {type: boolean}
               state: {type: string, enum: [serving, degraded, stopped, unreachable]}
+              unregistered: {type: boolean, description: Present for an added shard that is known never to have served.}
               voters: {type: array, items: {type: string}}
               copy:
                 type: object

@@ -14,6 +14,6 @@ type UpgradeResult = api.UpgradeResult
 // no longer start. It fails unless every node responds and supports it, and is safe to repeat.
 func (client *Client) FinalizeUpgrade(ctx context.Context) (UpgradeResult, error) {
 	var result UpgradeResult
-	_, err := client.executeCall(ctx, call{method: http.MethodPost, path: "/v1/cluster/finalize-upgrade", output: &result})
+	_, err := client.executeCall(ctx, call{method: http.MethodPost, path: "/v1/cluster/finalize-upgrade", output: &result, minTimeout: 2 * clusterWideTimeout})
 	return result, err
 }

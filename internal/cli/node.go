@@ -42,7 +42,7 @@ func newNodeCommand() *cobra.Command {
 
 func drainNode(cluster *topology.Cluster, id topology.NodeID) error {
 	node := cluster.GetNode(id)
-	if cluster.ReplicaCount == 1 && cluster.HasShard(topology.ShardID(id)) {
+	if _, hasShard := cluster.FindPreferredShard(id); cluster.ReplicaCount == 1 && hasShard {
 		return fmt.Errorf("node=%s holds the only copy of its shard, and with replicas=1 nothing is moved; "+
 			"stop it, copy its data directory, use `escrowd node replace`, and vouch for the copy", node.Name)
 	}

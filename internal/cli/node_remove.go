@@ -103,6 +103,12 @@ func waitUntilRemovable(ctx context.Context, remote *remote, clusterID, name str
 func checkRemoval(status *client.ClusterStatus, name string) error {
 	var stoppedShards, votedShards, unprotectedShards []string
 	for _, shard := range status.Shards {
+		if shard.Unregistered { // It has no records, but its creation needs every voter.
+			if slices.Contains(shard.Voters, name) {
+				return fmt.Errorf("%w to create shard=%s; start it or use `escrowd node replace`, and run `escrowd cluster bootstrap`", errNodeNeeded, shard.Name)
+			}
+			continue
+		}
 		if mayNeedNodeForCopy(status, &shard, name) {
 			unprotectedShards = append(unprotectedShards, shard.Name)
 		}
@@ -112,11 +118,17 @@ func checkRemoval(status *client.ClusterStatus, name string) error {
 			votedShards = append(votedShards, shard.Name)
 		}
 	}
+	var outdatedNodes []string
+	if index := slices.IndexFunc(status.Nodes, func(node client.NodeStatus) bool { return node.Name == name }); index >= 0 {
+		if outdatedNodes = status.Nodes[index].DrainUnknownAt; !status.Nodes[index].Drained {
+			outdatedNodes = []string{status.Node}
+		}
+	}
 	switch {
 	case len(stoppedShards) > 0:
 		return fmt.Errorf("%w to recover shards=%s; `escrowd cluster status` names the remedy", errNodeNeeded, formatNames(stoppedShards))
-	case slices.ContainsFunc(status.Nodes, func(node client.NodeStatus) bool { return node.Name == name && !node.Drained }):
-		return fmt.Errorf("%w: node=%s does not know that it is drained; copy the file to every host", errNodeNeeded, status.Node)
+	case len(outdatedNodes) > 0: // As a leader, such a node would make it a voter again.
+		return fmt.Errorf("%w: nodes=%s do not know that it is drained; copy the file to every host", errNodeNeeded, formatNames(outdatedNodes))
 	case len(votedShards) > 0:
 		return fmt.Errorf("%w as a voter of shards=%s; check that a spare runs, and repeat the command", errNodeNeeded, formatNames(votedShards))
 	case len(unprotectedShards) > 0:

@@ -21,7 +21,41 @@ func (engine *Engine) SetCluster(cluster *topology.Cluster) {
 	engine.replicas.SetCluster(cluster)
 	engine.adoptRecoveries(previous)
 	engine.budget.siteQueries.rate = newPacketBudget(len(cluster.Sites)).siteQueries.rate
+	engine.layoutHashes = hashLayouts(cluster, engine.config.Node.GetSiteIndex())
 	engine.updateServingCluster()
+}
+
+func hashLayouts(cluster *topology.Cluster, ownSiteIndex int) []uint64 {
+	hashes := make([]uint64, len(cluster.Sites))
+	for siteIndex, site := range cluster.Sites {
+		if site.MapVersion > 0 || cluster.Sites[ownSiteIndex].MapVersion > 0 {
+			hashes[siteIndex] = cluster.HashLayout(ownSiteIndex, siteIndex)
+		}
+	}
+	return hashes
+}
+
+// getLayoutHash returns 0 for a node of a site that the configuration does not list.
+func (engine *Engine) getLayoutHash(peer topology.NodeID) uint64 {
+	if peer.GetSiteIndex() >= len(engine.layoutHashes) {
+		return 0
+	}
+	return engine.layoutHashes[peer.GetSiteIndex()]
+}
+
+// admitLayout applies the layout check of a connection to relayed packets too. A node whose configuration omits a shard
+// of an added site thus gets no reply from that site, and finishes no broadcast or read without the shard.
+func (engine *Engine) admitLayout(from topology.NodeID, packet *protocol.Packet) bool {
+	expectedHash := engine.getLayoutHash(from)
+	if packet.LayoutHash == expectedHash || packet.LayoutHash == 0 || expectedHash == 0 || failpoint.IsEnabled("misrouted_id_executed") {
+		return true
+	}
+	if !engine.hasLoggedLayoutConflict {
+		engine.hasLoggedLayoutConflict = true
+		engine.config.Logger.Error("dropping the packets of a peer whose configuration has other initial shards in its site or in this one",
+			"peer", engine.config.Cluster.FormatNode(from))
+	}
+	return false
 }
 
 func (engine *Engine) raiseServingMapVersion(version uint32) {
@@ -44,7 +78,26 @@ func (engine *Engine) updateServingCluster() {
 }
 
 func (engine *Engine) isConfigurationOutdated() bool {
-	return engine.servingMapVersion > engine.config.Cluster.GetMapVersion()
+	return engine.getKnownMapVersion() > engine.config.Cluster.GetMapVersion()
+}
+
+// getKnownMapVersion includes the committed versions, because a restart loses servingMapVersion.
+func (engine *Engine) getKnownMapVersion() uint32 {
+	version := engine.servingMapVersion
+	for _, leader := range engine.leaders {
+		if leader.IsServing() {
+			version = max(version, leader.GetMapVersion())
+		}
+	}
+	return version
+}
+
+// getSingleSiteCode returns the result of a remotely durable request, if the configuration lists one site.
+func (engine *Engine) getSingleSiteCode() protocol.Code {
+	if engine.isConfigurationOutdated() {
+		return protocol.CodeHomeUnreachable
+	}
+	return protocol.CodeSingleSite
 }
 
 // getUnknownShardCode returns the result of a request for a site or shard that the configuration does not list.
@@ -56,8 +109,8 @@ func (engine *Engine) getUnknownShardCode(id string) protocol.Code {
 	return protocol.CodeInvalidRequest
 }
 
-// isMisrouted reports whether a forwarded id has another home than shard. Nodes compare the layout of an added site only
-// when they connect to it, so a relayed sender with a wrong configuration would give the id a second home.
+// isMisrouted reports whether a forwarded id has another home than shard. The packets of an earlier build have no
+// layout hash, so a relayed sender with a wrong configuration would give the id a second home.
 func (engine *Engine) isMisrouted(shard topology.ShardID, request *protocol.Request) bool {
 	if failpoint.IsEnabled("misrouted_id_executed") {
 		return false

@@ -108,6 +108,7 @@ func (engine *Engine) initializeClusterVersion() {
 
 func (engine *Engine) sendVersionedPacket(to topology.NodeID, packet *protocol.Packet) {
 	packet.ClusterVersion, packet.ServingMapVersion = engine.GetClusterVersion(), engine.servingMapVersion
+	packet.LayoutHash = engine.getLayoutHash(to)
 	engine.describeRecoveries(to, packet)
 	engine.config.Send(to, packet)
 }

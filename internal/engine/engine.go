@@ -75,6 +75,9 @@ type Engine struct {
 	// servingCluster is the part of config.Cluster up to servingMapVersion, with this node's site in any case.
 	servingMapVersion uint32
 	servingCluster    *topology.Cluster
+	// layoutHashes holds protocol.Packet.LayoutHash by site index.
+	layoutHashes            []uint64
+	hasLoggedLayoutConflict bool
 }
 
 type leader struct {
@@ -95,6 +98,7 @@ func New(config Config) (*Engine, error) {
 	engine.router = newRouter(engine)
 	engine.retirements.outdatedPeers = map[topology.NodeID]time.Duration{}
 	engine.adoptRecoveries(&topology.Cluster{})
+	engine.layoutHashes = hashLayouts(config.Cluster, config.Node.GetSiteIndex())
 	engine.updateServingCluster()
 	var err error
 	if engine.versionGate, err = openVersionGate(config.FS, config.Logger, protocol.SupportedVersions); err != nil {
@@ -133,7 +137,7 @@ func (engine *Engine) GetAdmissionLimit() int {
 // Receive handles a packet. The engine keeps its strings and pointers, but not its slices.
 func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.Packet) {
 	engine.now = now
-	if !engine.versionGate.admitVersion(packet.ClusterVersion) || !engine.admitRecoveries(from, packet) {
+	if !engine.admitLayout(from, packet) || !engine.versionGate.admitVersion(packet.ClusterVersion) || !engine.admitRecoveries(from, packet) {
 		return
 	}
 	engine.raiseServingMapVersion(packet.ServingMapVersion)

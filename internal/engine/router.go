@@ -130,7 +130,7 @@ func (router *router) startCallWithOptions(token uint64, request *protocol.Reque
 		return
 	}
 	if request.IsRemote && len(engine.config.Cluster.Sites) == 1 {
-		engine.config.Respond(token, &protocol.Response{Code: protocol.CodeSingleSite})
+		engine.config.Respond(token, &protocol.Response{Code: engine.getSingleSiteCode()})
 		return
 	}
 	if failpoint.IsEnabled("id_has_two_home_shards") {

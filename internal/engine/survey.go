@@ -2,6 +2,7 @@ package engine
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/buildinfo"
@@ -63,10 +64,19 @@ func (engine *Engine) makeReport() *protocol.NodeReport {
 	report := &protocol.NodeReport{
 		Version: buildinfo.GetVersion(), IsReady: engine.IsReady(), Replicas: engine.getReplicaStatuses(), Witnessed: engine.replicas.ListWitnessed(),
 		ClusterVersion: engine.GetClusterVersion(), MinClusterVersion: protocol.SupportedVersions.Min, MaxClusterVersion: protocol.SupportedVersions.Max,
-		OffSite: &protocol.CopyReport{Copies: copies, Records: engine.copies.ListHolderRecords()},
+		OffSite: &protocol.CopyReport{Copies: copies, Records: engine.copies.ListHolderRecords()}, Map: engine.makeMapReport(),
 	}
 	if writtenAt := engine.config.DiskWrittenAt; !writtenAt.IsZero() {
 		report.DiskAge = time.UnixMilli(engine.now.WallMillis).Sub(writtenAt)
 	}
+	return report
+}
+
+func (engine *Engine) makeMapReport() *protocol.MapReport {
+	cluster, report := engine.config.Cluster, &protocol.MapReport{KnownMapVersion: engine.getKnownMapVersion()}
+	for _, site := range cluster.Sites {
+		report.NodeCounts = append(report.NodeCounts, len(site.Nodes))
+	}
+	report.DrainedNodes = slices.DeleteFunc(cluster.ListNodes(), func(node topology.NodeID) bool { return !cluster.GetNode(node).Drained })
 	return report
 }

@@ -38,6 +38,8 @@ type Packet struct {
 	RecoveryCount uint32
 	Retirements   []Retirement
 	CopyMessages  []CopyMessage
+	// LayoutHash is the sender's topology.Cluster.HashLayout of the two sites. It is 0 between initial sites, and from an earlier build.
+	LayoutHash uint64
 }
 
 // Reset empties the packet and keeps its capacity. It must precede decoding, which leaves the fields that an older sender

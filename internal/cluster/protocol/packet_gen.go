@@ -1808,8 +1808,8 @@ func (z *LimitReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replication)))
 	for za0001 := range z.Replication {
@@ -1879,6 +1879,7 @@ func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.LayoutHash)
 	return
 }
 
@@ -2180,6 +2181,14 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LayoutHash, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LayoutHash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2226,6 +2235,7 @@ func (z *Packet) Msgsize() (s int) {
 	for za0009 := range z.CopyMessages {
 		s += z.CopyMessages[za0009].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -19,7 +19,9 @@ type NodeStatus struct {
 	IsStale bool
 	// ServingMapVersion is as in Packet, and ConfiguredMapVersion is that of the engine's layout.
 	ServingMapVersion, ConfiguredMapVersion uint32
-	Storage                                 StorageUsage
+	// KnownMapVersion is as in MapReport.
+	KnownMapVersion uint32
+	Storage         StorageUsage
 	// Disk is nil until the data directory's file system has been measured.
 	Disk *DiskSpace
 }

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -file survey.go -io=false -tests=false
-//msgp:vartuple StatusMessage NodeReport ReplicaStatus WitnessStatus
+//msgp:vartuple StatusMessage NodeReport MapReport ReplicaStatus WitnessStatus
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace Version with:uint8
@@ -32,6 +32,17 @@ type NodeReport struct {
 	ClusterVersion, MinClusterVersion, MaxClusterVersion Version
 	// OffSite is nil in the report of an earlier build.
 	OffSite *CopyReport
+	// Map is nil in the report of an earlier build.
+	Map *MapReport
+}
+
+// MapReport describes a node's configuration, and what the node knows of the cluster map.
+type MapReport struct {
+	// KnownMapVersion is the highest version that is known to serve, or that a serving shard led by the node has committed.
+	KnownMapVersion uint32
+	// NodeCounts has the length of each site's node list, with the removed nodes.
+	NodeCounts   []int
+	DrainedNodes []topology.NodeID
 }
 
 // ReplicaStatus describes a replica on the reporting node.

@@ -13,10 +13,116 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *MapReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, z.KnownMapVersion)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NodeCounts)))
+	for za0001 := range z.NodeCounts {
+		o = msgp.AppendInt(o, z.NodeCounts[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DrainedNodes)))
+	for za0002 := range z.DrainedNodes {
+		o = msgp.AppendUint32(o, uint32(z.DrainedNodes[za0002]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MapReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.KnownMapVersion, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownMapVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NodeCounts")
+			return
+		}
+		if zb0002 > zc374c463limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.NodeCounts) >= int(zb0002) {
+			z.NodeCounts = (z.NodeCounts)[:zb0002]
+		} else {
+			z.NodeCounts = make([]int, zb0002)
+		}
+		for za0001 := range z.NodeCounts {
+			z.NodeCounts[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NodeCounts", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DrainedNodes")
+			return
+		}
+		if zb0003 > zc374c463limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.DrainedNodes) >= int(zb0003) {
+			z.DrainedNodes = (z.DrainedNodes)[:zb0003]
+		} else {
+			z.DrainedNodes = make([]topology.NodeID, zb0003)
+		}
+		for za0002 := range z.DrainedNodes {
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DrainedNodes", za0002)
+					return
+				}
+				z.DrainedNodes[za0002] = topology.NodeID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MapReport) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.NodeCounts) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.DrainedNodes) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Version)
 	o = msgp.AppendBool(o, z.IsReady)
 	o = msgp.AppendDuration(o, z.DiskAge)
@@ -45,6 +151,15 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.OffSite.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "OffSite")
+			return
+		}
+	}
+	if z.Map == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Map.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Map")
 			return
 		}
 	}
@@ -189,6 +304,25 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Map = nil
+		} else {
+			if z.Map == nil {
+				z.Map = new(MapReport)
+			}
+			bts, err = z.Map.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Map")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -216,6 +350,11 @@ func (z *NodeReport) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.OffSite.Msgsize()
+	}
+	if z.Map == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Map.Msgsize()
 	}
 	return
 }

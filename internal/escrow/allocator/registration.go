@@ -141,12 +141,24 @@ type recordedIncarnation struct {
 
 func (registration *registration) reportIncarnation(recorded recordedIncarnation) {
 	cluster := registration.Cluster
+	if !registration.hasRecordedAdditions(cluster.GetShardMapVersion(recorded.shard)) {
+		return // The shard repeats its request.
+	}
 	registration.includeInMap(recorded.shard)
 	if registration.ledger.GetIdentity().IsRegistered || cluster.GetShardMapVersion(recorded.shard) <= cluster.GetShardMapVersion(registration.shard) {
 		registration.outbox.GetDurableEnvelope(recorded.shard).RecordedIncarnation = recorded.incarnation
 	} else if !slices.Contains(registration.laterShards, recorded) {
 		registration.laterShards = append(registration.laterShards, recorded)
 	}
+}
+
+// hasRecordedAdditions reports whether every shard that version adds to the committed map has sent its incarnation. Broadcasts
+// and reads would otherwise wait for a shard that has not been created.
+func (registration *registration) hasRecordedAdditions(version uint32) bool {
+	cluster, createdVersion := registration.Cluster, max(registration.GetMapVersion(), registration.ServingMapVersion)
+	return version <= createdVersion || !slices.ContainsFunc(cluster.LimitToMapVersion(version).ListShards(), func(shard topology.ShardID) bool {
+		return cluster.GetShardMapVersion(shard) > createdVersion && !registration.ledger.HasIncarnation(shard)
+	})
 }
 
 func (registration *registration) handleConflictingIncarnation(envelope *protocol.Envelope) {

@@ -170,6 +170,12 @@ func (ledger *Ledger) RecordIncarnation(peer topology.ShardID, incarnation uint6
 	return incarnation
 }
 
+// HasIncarnation reports whether an incarnation of peer is recorded.
+func (ledger *Ledger) HasIncarnation(peer topology.ShardID) bool {
+	_, found := ledger.incarnations[peer]
+	return found
+}
+
 // encode returns bytes that are valid until the next call.
 func (ledger *Ledger) encode(value msgp.Marshaler) []byte {
 	ledger.buffer, _ = value.MarshalMsg(ledger.buffer[:0]) // Fails only for types that are not used here.

@@ -23,7 +23,12 @@ func (s *State) listNodesMissingForCreation() []topology.NodeID {
 	if s.RecoveryNumber > 0 {
 		return group.ListNodes(s.ListUnresponsiveVoters())
 	}
-	nodes := append(group.ListNodes(s.ListUnresponsiveVoters()), slices.DeleteFunc(s.Witnesses.ListAll(), s.HasWitnessResponded)...)
+	// A drained node may be dead for good. An added shard can do without its record, since every earlier shard is a registrar.
+	cluster := s.Replica.GetCluster()
+	missingWitnesses := slices.DeleteFunc(s.Witnesses.ListAll(), func(witness topology.NodeID) bool {
+		return s.HasWitnessResponded(witness) || cluster.GetShardMapVersion(s.Shard) > 0 && cluster.GetNode(witness).Drained
+	})
+	nodes := append(group.ListNodes(s.ListUnresponsiveVoters()), missingWitnesses...)
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
 }

@@ -49,9 +49,17 @@ func listSiteShards(cluster *topology.Cluster, node topology.NodeID) []topology.
 // describeIdentity names everything that must stay fixed for the life of a data directory. The sites and
 // their shard counts route ids, and the initial placement names the initial voters.
 func describeIdentity(cluster *topology.Cluster, node topology.NodeID) string {
+	return formatIdentity(cluster, node, cluster.Sites[node.GetSiteIndex()].MapVersion)
+}
+
+// formatIdentity counts the added shards up to mapVersion, which must not exceed that of the node's site.
+func formatIdentity(cluster *topology.Cluster, node topology.NodeID, mapVersion uint32) string {
 	cluster = cluster.LimitToMapVersion(cluster.Sites[node.GetSiteIndex()].MapVersion)
 	var sites []string
 	for _, site := range cluster.Sites {
+		if index := slices.IndexFunc(site.AddedShards, func(added topology.AddedShard) bool { return added.MapVersion > mapVersion }); index >= 0 {
+			site.ShardCount, site.AddedShards = site.GetInitialShardCount()+index, site.AddedShards[:index]
+		}
 		sites = append(sites, fmt.Sprintf("%s:%d", site.Name, site.ShardCount))
 		if site.GetBrokerCount() < site.ShardCount { // It selects each pool's origin.
 			sites[len(sites)-1] += fmt.Sprintf(" brokers=%d", site.BrokerCount)
@@ -66,10 +74,17 @@ func describeIdentity(cluster *topology.Cluster, node topology.NodeID) string {
 }
 
 func (m *ReplicaManager) checkIdentity(stored string) error {
-	if stored != m.identity {
-		return fmt.Errorf("the data directory belongs to [%s], but the configuration describes [%s]", stored, m.identity)
+	if stored == m.identity {
+		return nil
 	}
-	return nil
+	// The node's site may first have been added to a file that lacked later shards of other sites. Those change no id's home.
+	cluster, node := m.config.Cluster, m.config.Node
+	for mapVersion := range cluster.Sites[node.GetSiteIndex()].MapVersion {
+		if stored == formatIdentity(cluster, node, mapVersion) {
+			return nil
+		}
+	}
+	return fmt.Errorf("the data directory belongs to [%s], but the configuration describes [%s]", stored, m.identity)
 }
 
 // isRepairable reports whether err is damage that peers can repair.

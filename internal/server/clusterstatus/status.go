@@ -58,6 +58,9 @@ func Summarize(cluster *topology.Cluster, view *api.Cluster, reports Reports) ap
 			described.MinClusterVersion, described.MaxClusterVersion = int(report.MinClusterVersion), int(report.MaxClusterVersion)
 			status.ClusterVersion = max(status.ClusterVersion, int(report.ClusterVersion))
 		}
+		if node.Drained {
+			described.DrainUnknownAt = survey.formatNodes(survey.listNodesWithoutDrain(id))
+		}
 		status.Nodes = append(status.Nodes, described)
 		if finding.Nodes = []string{node.Name}; survey.respondingSites[id.GetSiteIndex()] && !node.Drained {
 			warnings.addFinding(finding)
@@ -112,6 +115,9 @@ func (survey *survey) describeShard(id topology.ShardID) (api.ShardStatus, api.F
 	var finding api.Finding
 	if shard.State, finding = survey.diagnoseShard(id, newest); !shard.IsServing() {
 		shard.Positions = append(shard.Positions, reports.witnesses...)
+		if shard.Unregistered = survey.isUnregistered(id); shard.Unregistered && len(shard.Voters) == 0 {
+			shard.Voters = survey.formatNodes(survey.cluster.GetFoundingReplicas(id))
+		}
 	}
 	return shard, finding
 }

@@ -24,6 +24,9 @@ type Upgrader interface {
 func FinalizeUpgrade(node Upgrader) (protocol.Version, error) {
 	for surveyCount := 1; ; surveyCount++ {
 		reports, cluster := node.SurveyNodes(), node.GetCluster()
+		if err := checkNodesAreListed(cluster, reports); err != nil {
+			return 0, err
+		}
 		var target protocol.Version
 		for _, report := range reports {
 			target = max(target, report.MaxClusterVersion)

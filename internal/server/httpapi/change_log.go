@@ -4,7 +4,10 @@ import "github.com/escrowd/escrowd/internal/cluster/protocol"
 
 // executePoolChange is executeAndRespond with a log record. Failed calls are logged too, since a 503 may have taken effect.
 func (server *Server) executePoolChange(exchange *Exchange, request protocol.Request, message string, attributes ...any) protocol.Code {
-	code := server.executeAndRespond(exchange, request)
+	code := protocol.CodeInvalidRequest
+	if server.admitSiteWeights(exchange, &request) {
+		code = server.executeAndRespond(exchange, request)
+	}
 	server.logPoolChange(exchange, request.Pool, message, attributes...)
 	return code
 }

@@ -43,6 +43,10 @@ func (server *Server) handleGetClusterStatus(exchange *Exchange) {
 			exchange.writeUnresponsiveLoop()
 			return
 		}
+		if err := clusterstatus.CheckMapVersion(cluster, status.KnownMapVersion, reports); err != nil {
+			server.rejectUnavailable(exchange, err)
+			return
+		}
 		summary := clusterstatus.Summarize(cluster, server.makeClusterDocument(cluster, &status), reports)
 		if surveyCount == maxSurveyCount || !clusterstatus.HasOnlyCopyProblems(&summary) {
 			exchange.writeDocument(summary)
@@ -109,7 +113,7 @@ func computeSubsetOffset(nodeIndex, shardCount int, clientIndex uint32) int {
 func (server *Server) handleVouch(exchange *Exchange) {
 	shard, found := server.backend.GetCluster().FindShard(exchange.parameter)
 	if !found {
-		server.Reject(exchange, problemInvalidRequest, fmt.Sprintf("shard=%q is not in the cluster: expected SITE/INDEX", exchange.parameter))
+		server.rejectInvalid(exchange, unlistedError{fmt.Errorf("shard=%q is not in the cluster: expected SITE/INDEX", exchange.parameter)})
 		return
 	}
 	if err := server.backend.Vouch(shard); err != nil {

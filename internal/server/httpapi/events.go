@@ -20,7 +20,7 @@ const eventsPath = "/v1/events"
 func (server *Server) handleEvents(exchange *Exchange) {
 	query, err := server.parseEventQuery(exchange)
 	if err != nil {
-		server.Reject(exchange, problemInvalidRequest, err.Error())
+		server.rejectInvalid(exchange, err)
 		return
 	}
 	if scope := exchange.scope; scope.IsRestricted() {
@@ -64,7 +64,7 @@ func (server *Server) parseEventQuery(exchange *Exchange) (query eventfeed.Query
 	if name := exchange.query.Get("site"); name != "" {
 		query.SiteIndex = slices.IndexFunc(server.backend.GetCluster().Sites, func(site topology.Site) bool { return site.Name == name })
 		if query.SiteIndex < 0 {
-			siteErr = fmt.Errorf("site=%.*q is not a site of this cluster", maxExcerptLength, name)
+			siteErr = unlistedError{fmt.Errorf("site=%.*q is not a site of this cluster", maxExcerptLength, name)}
 		}
 	}
 	var limitErr, waitErr error

@@ -204,7 +204,7 @@ func parseSiteWeights(value jsontext.Value, cluster *topology.Cluster, allowsEmp
 	for _, site := range slices.Sorted(maps.Keys(members)) {
 		siteIndex, found := cluster.FindSite(site)
 		if !found {
-			return nil, fmt.Errorf("site_weights names site=%.*q, which is not in the cluster", maxExcerptLength, site)
+			return nil, unlistedError{fmt.Errorf("site_weights names site=%.*q, which is not in the cluster", maxExcerptLength, site)}
 		}
 		var err error
 		if weights[siteIndex], err = parseInteger("site_weights."+site, members[site], 0, protocol.MaxSiteWeight); err != nil {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"net/http"
 
 	"github.com/escrowd/escrowd/api"
@@ -11,6 +12,10 @@ var problemUpgradeIncomplete = newProblem(http.StatusConflict, "upgrade_incomple
 
 func (server *Server) handleFinalizeUpgrade(exchange *Exchange) {
 	version, err := clusterstatus.FinalizeUpgrade(server.backend)
+	if errors.Is(err, clusterstatus.ErrOutdatedConfiguration) {
+		server.rejectUnavailable(exchange, err)
+		return
+	}
 	if err != nil {
 		server.Reject(exchange, problemUpgradeIncomplete, err.Error())
 		return

@@ -31,6 +31,8 @@ type Backend struct {
 	// IsFull makes the backend overloaded.
 	IsFull       atomic.Bool
 	StallNotices chan topology.NodeID
+	// ServingMapVersion can exceed the version of Cluster.
+	ServingMapVersion atomic.Uint32
 }
 
 // RespondWithSuccess responds as a cluster would whose every shard has 10 units of each pool, 4 of them allocated.
@@ -202,7 +204,7 @@ func (backend *Backend) GetNodeID() topology.NodeID { return backend.Node }
 func (backend *Backend) SurveyNodes() map[topology.NodeID]*protocol.NodeReport {
 	reports := map[topology.NodeID]*protocol.NodeReport{}
 	for _, id := range backend.Cluster.ListNodes() {
-		reports[id] = &protocol.NodeReport{Version: "test", IsReady: true}
+		reports[id] = &protocol.NodeReport{Version: "test", IsReady: true, Map: &protocol.MapReport{KnownMapVersion: backend.ServingMapVersion.Load()}}
 	}
 	reports[backend.Node].Replicas = backend.GetStatus().Replicas
 	return reports
@@ -217,6 +219,8 @@ func (backend *Backend) GetStatus() protocol.NodeStatus {
 		Counters: protocol.Counters{PeerMessagesSent: 7},
 		Disk:     &protocol.DiskSpace{SizeBytes: 100, AvailableBytes: 50},
 	}
+	status.ServingMapVersion, status.ConfiguredMapVersion = backend.ServingMapVersion.Load(), backend.Cluster.GetMapVersion()
+	status.KnownMapVersion = status.ServingMapVersion
 	for _, shard := range backend.Cluster.ListShards() {
 		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: shard.GetPreferredNode(), Term: 1})
 	}

@@ -1,0 +1,68 @@
+package clusterstatus
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// ErrOutdatedConfiguration means that only a node with a newer configuration can give a final response.
+var ErrOutdatedConfiguration = errors.New("this node's configuration is outdated; copy the latest cluster.toml to every host, or ask another node")
+
+// CheckMapVersion returns ErrOutdatedConfiguration if cluster lacks knownMapVersion, or the version of one of reports.
+func CheckMapVersion(cluster *topology.Cluster, knownMapVersion uint32, reports Reports) error {
+	for _, report := range reports {
+		if report.Map != nil {
+			knownMapVersion = max(knownMapVersion, report.Map.KnownMapVersion)
+		}
+	}
+	if knownMapVersion > cluster.GetMapVersion() {
+		return fmt.Errorf("the cluster has map_version=%d, but %w", knownMapVersion, ErrOutdatedConfiguration)
+	}
+	return nil
+}
+
+// checkNodesAreListed returns ErrOutdatedConfiguration if a responding node lists a node that cluster lacks.
+func checkNodesAreListed(cluster *topology.Cluster, reports Reports) error {
+	for _, node := range slices.Sorted(maps.Keys(reports)) {
+		if reports[node].Map == nil {
+			continue
+		}
+		for siteIndex, nodeCount := range reports[node].Map.NodeCounts {
+			if siteIndex >= len(cluster.Sites) || nodeCount > len(cluster.Sites[siteIndex].Nodes) {
+				return fmt.Errorf("node=%s lists more nodes, so %w", cluster.FormatNode(node), ErrOutdatedConfiguration)
+			}
+		}
+	}
+	return CheckMapVersion(cluster, 0, reports)
+}
+
+// listNodesWithoutDrain returns the other responding nodes whose configuration does not mark drained as drained.
+func (survey *survey) listNodesWithoutDrain(drained topology.NodeID) (nodes []topology.NodeID) {
+	for node, report := range survey.reports {
+		if node != drained && report.Map != nil && !slices.Contains(report.Map.DrainedNodes, drained) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// isUnregistered reports whether a shard is known never to have served, because a shard that serves has not committed its
+// version: see rule 2 of spec/growth.md.
+func (survey *survey) isUnregistered(id topology.ShardID) (hasServingLeader bool) {
+	isServing := func(replica protocol.ReplicaStatus) bool { return replica.IsLeader() && replica.Problem == "" }
+	for _, report := range survey.reports {
+		if report.Map == nil {
+			continue
+		}
+		if report.Map.KnownMapVersion >= survey.cluster.GetShardMapVersion(id) {
+			return false
+		}
+		hasServingLeader = hasServingLeader || slices.ContainsFunc(report.Replicas, isServing)
+	}
+	return hasServingLeader
+}

@@ -1,0 +1,48 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/clusterstatus"
+)
+
+// unlistedError is a refusal that a newer configuration may contradict.
+type unlistedError struct{ error }
+
+// rejectUnavailable responds with 503, which sends a client to another node.
+func (server *Server) rejectUnavailable(exchange *Exchange, err error) {
+	server.Reject(exchange, refusals[protocol.CodeHomeUnreachable].problem, err.Error())
+}
+
+// rejectInvalid responds with 400, unless err has an unlistedError and the node's configuration is outdated.
+func (server *Server) rejectInvalid(exchange *Exchange, err error) {
+	if errors.As(err, new(unlistedError)) {
+		status := server.backend.GetStatus()
+		if status.KnownMapVersion > status.ConfiguredMapVersion {
+			server.rejectUnavailable(exchange, fmt.Errorf("%w, but %w", err, clusterstatus.ErrOutdatedConfiguration))
+			return
+		}
+	}
+	server.Reject(exchange, problemInvalidRequest, err.Error())
+}
+
+// admitSiteWeights rejects the request and returns false if its weights name a site that is unknown or does not serve yet.
+// No shard of that site would learn of the weights.
+func (server *Server) admitSiteWeights(exchange *Exchange, request *protocol.Request) bool {
+	if err := exchange.object.err; errors.As(err, new(unlistedError)) {
+		server.rejectInvalid(exchange, err)
+		return false
+	} else if err != nil || request.Query == nil {
+		return true
+	}
+	for siteIndex, weight := range request.Query.SiteWeights {
+		site := &server.backend.GetCluster().Sites[siteIndex]
+		if weight > 0 && site.MapVersion > 0 && site.MapVersion > server.backend.GetStatus().ServingMapVersion {
+			server.rejectUnavailable(exchange, fmt.Errorf("site_weights names site=%s, which is not known to serve yet; finish `escrowd cluster bootstrap`", site.Name))
+			return false
+		}
+	}
+	return true
+}

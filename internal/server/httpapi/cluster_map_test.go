@@ -1,0 +1,50 @@
+package httpapi
+
+import (
+	"log/slog"
+	"net/http"
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/testing/apitest"
+)
+
+func TestOutdatedNodeGivesNoFinalResponseFromItsConfiguration(t *testing.T) {
+	fixture := startFixture(t, respondWithSuccess)
+	backend := fixture.server.backend.(*apitest.Backend)
+	for _, test := range []struct {
+		call, body    string
+		currentStatus int
+	}{
+		{"GET /v1/cluster/status", "", 200},
+		{"POST /v1/cluster/finalize-upgrade", "", 200},
+		{"GET /v1/events?site=lhr", "", 400},
+		{"POST /v1/shards/lhr%2F0/vouch", "", 400},
+		{"PUT /v1/pools/show", `{"limit":5,"site_weights":{"lhr":1}}`, 400},
+		{"PUT /v1/pools/show/placement", `{"id":"a","site_weights":{"lhr":1}}`, 400},
+	} {
+		backend.ServingMapVersion.Store(0)
+		fixture.sendCall(test.call, test.body).assertContains(t, test.currentStatus, "")
+		backend.ServingMapVersion.Store(1)
+		fixture.sendCall(test.call, test.body).assertContains(t, 503, "configuration is outdated")
+	}
+	fixture.sendCall("GET /v1/events?limit=0", "").assertContains(t, 400, "limit")
+	fixture.sendCall("PUT /v1/pools/show", `{"limit":5,"site_weights":{"fra":-1}}`).assertContains(t, 400, "site_weights.fra")
+}
+
+func TestSiteWeightsWaitUntilAnAddedSiteServes(t *testing.T) {
+	backend := &apitest.Backend{Cluster: apitest.NewCluster(2, "fra", "lhr"), Respond: respondWithSuccess}
+	backend.Cluster.Sites[1].MapVersion = 1
+	listener := apitest.Listen(t, &backend.Cluster.Sites[0].Nodes[0])
+	apitest.Serve(t, NewServer(Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)}), listener)
+	fixture := &fixture{t: t, client: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, baseURL: "http://" + listener.Addr().String()}
+	for _, test := range []struct {
+		call, bodyPrefix string
+		expectedStatus   int
+	}{{"PUT /v1/pools/show", `{"limit":5,`, 201}, {"PUT /v1/pools/show/placement", `{"id":"a",`, 200}} {
+		backend.ServingMapVersion.Store(0)
+		fixture.sendCall(test.call, test.bodyPrefix+`"site_weights":{"fra":1,"lhr":1}}`).assertContains(t, 503, "site=lhr")
+		fixture.sendCall(test.call, test.bodyPrefix+`"site_weights":{"fra":1,"lhr":0}}`).assertContains(t, test.expectedStatus, "")
+		backend.ServingMapVersion.Store(1)
+		fixture.sendCall(test.call, test.bodyPrefix+`"site_weights":{"fra":1,"lhr":1}}`).assertContains(t, test.expectedStatus, "")
+	}
+}
