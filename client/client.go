@@ -62,6 +62,7 @@ type Client struct {
 	endpoints       []string
 	token           string
 	site            string
+	preferredSite   preferredSite
 	idPrefix        string
 	returnsOverload bool
 	router          *router
@@ -109,6 +110,7 @@ func newClient(config Config, endpoints []string) *Client {
 	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
 	client.httpRetries, client.eventRetries, client.dialSocket = newRetryQueue(1), newRetryQueue(1), config.DialStream
 	client.eventRetries.removeLimit()
+	client.preferredSite.resolved = make(chan struct{})
 	return client
 }
 
@@ -131,7 +133,8 @@ func (client *Client) readFirstLayout(ctx context.Context) error {
 	client.router, err = newRouter(client, cluster, !hasNodeEndpoint(ctx, client.endpoints, result.baseURL, cluster), int(subsetOffset))
 	if err == nil {
 		usedLink := client.router.table.Load().endpointLinks[endpointIndex]
-		usedLink.node.Store(client.router.findNode(cluster.Node))
+		usedLink.setNodeName(cluster.Node)
+		client.resolvePreferredSite(&result)
 		client.leaveIsolatedNode(ctx, cluster, len(client.endpoints)) // A command asks only the nodes that it was given.
 	}
 	return err

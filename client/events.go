@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -16,7 +15,7 @@ const eventsPath = "/v1/events"
 
 // EventQuery selects a page of one site's event feed.
 type EventQuery struct {
-	// Site defaults to that of the first endpoint.
+	// Site defaults to that of the first endpoint: see WaitForPreferredSite.
 	Site string
 	// Cursor is the NextCursor of the previous page, or "" for the beginning.
 	Cursor string
@@ -29,6 +28,12 @@ type EventQuery struct {
 // ReadEvents returns the events that follow query.Cursor. A consumer that stores NextCursor in the same transaction
 // as the page's effects sees each event exactly once.
 func (client *Client) ReadEvents(ctx context.Context, query EventQuery) (EventPage, error) {
+	if query.Site == "" {
+		var err error
+		if query.Site, err = client.WaitForPreferredSite(ctx); err != nil {
+			return EventPage{NextCursor: query.Cursor}, err
+		}
+	}
 	if query.Cursor != api.CursorNow || query.WaitTime == 0 {
 		return client.readEventPage(ctx, query)
 	}
@@ -42,11 +47,7 @@ func (client *Client) ReadEvents(ctx context.Context, query EventQuery) (EventPa
 }
 
 func (client *Client) readEventPage(ctx context.Context, query EventQuery) (EventPage, error) {
-	parameters := url.Values{"wait_ms": {strconv.FormatInt(query.WaitTime.Milliseconds(), 10)}}
-	// A sole proxy or balancer knows its site. The node that has responded through a proxy can be of another.
-	if query.Site != "" || len(client.endpoints) > 1 || len(client.router.balancerLinks) == 0 {
-		parameters.Set("site", cmp.Or(query.Site, client.GetPreferredSite()))
-	}
+	parameters := url.Values{"site": {query.Site}, "wait_ms": {strconv.FormatInt(query.WaitTime.Milliseconds(), 10)}}
 	if query.Cursor != "" {
 		parameters.Set("cursor", query.Cursor)
 	}

@@ -9,15 +9,13 @@ func (client *Client) GetHomeSite(id string) (string, error) {
 	return client.router.table.Load().layout.Sites[shard.siteIndex].Name, nil
 }
 
-// GetPreferredSite returns the site of the first endpoint whose node is known. Unlike GetSite, it does not depend on
-// which nodes were running at Connect, unless the endpoints are load balancers.
-func (client *Client) GetPreferredSite() string {
-	for _, link := range client.router.table.Load().endpointLinks {
-		if node := link.node.Load(); node != nil {
-			return client.router.table.Load().layout.Sites[node.siteIndex].Name
-		}
+// FindKnownHomeSite is GetHomeSite without a read of the layout, so it never blocks.
+func (client *Client) FindKnownHomeSite(id string) (site string, found bool) {
+	shard, err := client.router.findShard(id)
+	if err != nil {
+		return "", false
 	}
-	return client.site
+	return client.router.table.Load().layout.Sites[shard.siteIndex].Name, true
 }
 
 // GetSiteCount returns the number of sites in the cluster.

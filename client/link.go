@@ -58,6 +58,8 @@ type link struct {
 	queue callQueue
 
 	mutex sync.Mutex
+	// nodeName is that of the latest handshake, which the layout may not have yet.
+	nodeName string
 	// pending holds the sent calls by index.
 	pending map[int64]*itemCall
 	// windowCount is the number of pending calls that count against windowSize.
@@ -172,7 +174,7 @@ func (link *link) getConnectionTimeout() time.Duration {
 func (link *link) runConnection(dialTimeout time.Duration) {
 	conn, nodeName, err := link.client.dialStream(link.url, dialTimeout)
 	if err == nil {
-		link.node.Store(link.client.router.findNode(nodeName))
+		link.setNodeName(nodeName)
 		err = link.runStream(conn)
 	} else if errors.Is(err, errNoStream) {
 		err = cmp.Or(link.identifyNode(dialTimeout), err)
@@ -195,6 +197,27 @@ func (link *link) runConnection(dialTimeout time.Duration) {
 	link.failureCount++
 }
 
+// setNodeName sets the link's node. Until the layout has that node, a balancer's link stays in its previous site.
+func (link *link) setNodeName(name string) {
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	node := link.client.router.findNode(name)
+	if previous := link.node.Load(); node == nil && previous != nil && link.isBalancer {
+		node = &nodeRoute{name: name, host: &hostRoute{}, siteIndex: previous.siteIndex}
+	}
+	link.nodeName = name
+	link.node.Store(node)
+}
+
+// resolveNodeName must follow the publication of table.
+func (link *link) resolveNodeName(table *nodeTable) {
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	if node := table.nodesByName[link.nodeName]; node != nil {
+		link.node.Store(node)
+	}
+}
+
 // identifyNode replaces the handshake of an endpoint that did not upgrade. It fails if that was because no node is behind it.
 func (link *link) identifyNode(timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(link.client.lifetime, timeout)
@@ -202,7 +225,7 @@ func (link *link) identifyNode(timeout time.Duration) error {
 	var cluster Cluster
 	_, err := link.client.exchangeJSON(ctx, link.url, call{method: http.MethodGet, path: "/v1/cluster", output: &cluster})
 	if err == nil {
-		link.node.Store(link.client.router.findNode(cluster.Node))
+		link.setNodeName(cluster.Node)
 	}
 	return err
 }

@@ -153,6 +153,9 @@ func (router *router) updateNodes(cluster Cluster) error {
 		}
 	}
 	router.table.Store(table)
+	for _, link := range table.endpointLinks {
+		link.resolveNodeName(table)
+	}
 	return nil
 }
 

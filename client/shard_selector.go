@@ -178,7 +178,7 @@ func (selector *shardSelector) startProbe(shard *shardRoute) {
 			defer shard.isProbing.Store(false)
 			ctx, cancel := context.WithTimeout(client.lifetime, shardProbeTimeout)
 			defer cancel()
-			if _, err := client.GetGrant(ctx, *shard.idPrefix.Load()+"probe"); err == nil || errors.Is(err, ErrGrantNotFound) {
+			if _, err := client.GetGrant(ctx, *shard.idPrefix.Load()+client.idPrefix+"probe"); err == nil || errors.Is(err, ErrGrantNotFound) {
 				shard.isUnreachable.Store(false)
 			}
 			client.sleepUnlessEnded(ctx, probeInterval)

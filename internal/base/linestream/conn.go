@@ -26,6 +26,11 @@ const (
 	NodeHeader = "Escrowd-Node"
 	// SubsetHeader asks GET /v1/cluster for an offset among the site's shards, and holds it in the response.
 	SubsetHeader = "Escrowd-Subset"
+	// SiteHeader has the site of a node or a proxy, or UnknownSite, in its response to GET /v1/cluster. The node that
+	// has responded through a proxy can be of another site.
+	SiteHeader = "Escrowd-Site"
+	// UnknownSite is the SiteHeader of a proxy whose first endpoint has not responded yet.
+	UnknownSite = "?"
 	// StallNoticeInterval is the least time between a node's notices about one stalled node.
 	StallNoticeInterval = time.Second
 	// MaxLineSize includes the newline. A reader buffers twice this, however long a message is.

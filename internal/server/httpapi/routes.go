@@ -69,7 +69,7 @@ var routes = compileRoutes([]Route{
 	{Method: http.MethodGet, Pattern: "/v1/audits", Role: credentials.RoleRead, handle: (*Server).handleAuditPage, QueryNames: []string{"prefix", "cursor", "limit"}},
 	{Method: http.MethodGet, Pattern: "/v1/pools/{pool}/grants", Role: credentials.RoleRead, handle: (*Server).handleExport, QueryNames: []string{"state", "partial"}, isLargeRead: true, requiresChunks: true},
 	{Method: http.MethodGet, Pattern: linestream.Path, Role: credentials.RoleRead, handle: (*Server).handleStream},
-	{Method: http.MethodGet, Pattern: "/v1/cluster", Role: credentials.RoleRead, handle: (*Server).handleGetCluster},
+	{Method: http.MethodGet, Pattern: "/v1/cluster", Role: credentials.RoleRead, handle: addSiteHeader((*Server).handleGetCluster)},
 	{Method: http.MethodPost, Pattern: "/v1/cluster/bootstrap", Role: credentials.RoleAdmin, handle: (*Server).handleBootstrap, QueryNames: []string{"added_only"}},
 	{Method: http.MethodPost, Pattern: "/v1/cluster/finalize-upgrade", Role: credentials.RoleAdmin, handle: (*Server).handleFinalizeUpgrade, isLargeRead: true},
 	{Method: http.MethodGet, Pattern: "/v1/cluster/status", Role: credentials.RoleRead, handle: (*Server).handleGetClusterStatus, isLargeRead: true},
@@ -203,7 +203,7 @@ func (exchange *Exchange) FormatTarget(route *Route) string {
 	parameter, query := exchange.parameter, url.Values{}
 	maps.Copy(query, exchange.query)
 	// A balancer that decodes "show%2Faudit" would name the audit of "show".
-	if alias, hasAlias := pathParameterAliases[route.parameterName]; hasAlias && (query.Has(alias) || strings.Contains(parameter, "/")) {
+	if alias, hasAlias := pathParameterAliases[route.parameterName]; hasAlias && (query.Has(alias) || strings.Contains(parameter, "/") || !pathname.IsSafe(parameter)) {
 		query.Set(alias, parameter)
 		parameter = pathname.Placeholder
 	}

@@ -45,7 +45,7 @@ func TestLongPollNamesItsSiteAndPosition(t *testing.T) {
 	if _, err := connected.ReadEvents(t.Context(), client.EventQuery{Cursor: api.CursorNow, WaitTime: 5 * time.Second}); err != nil {
 		t.Fatal(err)
 	}
-	if query := <-polls; query.Get("cursor") != "end" || query.Has("site") {
-		t.Errorf("the client sent query=%v, expected cursor=end, and the site to be left to its only endpoint", query)
+	if query := <-polls; query.Get("cursor") != "end" || query.Get("site") != "fra" {
+		t.Errorf("the client sent query=%v, expected cursor=end and site=fra", query)
 	}
 }

@@ -49,8 +49,10 @@ type Proxy struct {
 	// A batch item costs a goroutine, and a single call also a connection.
 	batchLimiter, callLimiter *siteLimiter
 	// idSite holds the site of the last id, as a string. Only logIDSite uses loggedIDSite.
-	idSite       atomic.Value
-	loggedIDSite any
+	idSite atomic.Value
+	// preferredSite is nil until a client has learned the site of the first endpoint.
+	preferredSite atomic.Pointer[string]
+	loggedIDSite  any
 
 	// lifetime ends at the end of Shutdown.
 	lifetime    context.Context

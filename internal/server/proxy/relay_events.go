@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -42,12 +41,18 @@ func (relay *relay) handleEvents(exchange *httpapi.Exchange, route *httpapi.Rout
 // resolveEventQuery replaces what each node would resolve in its own way, since the request can move to another.
 func (relay *relay) resolveEventQuery(exchange *httpapi.Exchange, upstream *upstream) error {
 	connected, query := upstream.client.Load(), exchange.GetQuery()
-	query.Set("site", cmp.Or(query.Get("site"), connected.GetPreferredSite()))
+	ctx, cancel := context.WithTimeout(relay.lifetime, relayTimeout)
+	defer cancel()
+	if !query.Has("site") {
+		site, err := upstream.waitForPreferredSite(ctx)
+		if err != nil {
+			return err
+		}
+		query.Set("site", site)
+	}
 	if waitTime, _ := exchange.ParseWaitTime(); waitTime == 0 || query.Get("cursor") != api.CursorNow {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(relay.lifetime, relayTimeout)
-	defer cancel()
 	page, err := connected.ReadEvents(ctx, client.EventQuery{Site: query.Get("site"), Cursor: api.CursorNow, Limit: 1})
 	query.Set("cursor", page.NextCursor)
 	return err

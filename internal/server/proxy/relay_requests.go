@@ -1,12 +1,14 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
 
@@ -45,6 +47,9 @@ func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Rout
 		return
 	}
 	relay.copyResponse(exchange, response, timer)
+	if route.Pattern == "/v1/cluster" {
+		exchange.GetRequestCtx().Response.Header.Set(linestream.SiteHeader, cmp.Or(upstream.findPreferredSite(), linestream.UnknownSite))
+	}
 	exchange.RunAfterResponse(func() {
 		timer.Stop()
 		_ = response.Body.Close()

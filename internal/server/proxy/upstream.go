@@ -120,7 +120,29 @@ func (upstream *upstream) ensureClient(ctx context.Context) (*client.Client, err
 	context.AfterFunc(upstream.lifetime, connected.Close)
 	proxy.idSite.CompareAndSwap(nil, connected.GetSite())
 	upstream.client.Store(connected)
+	upstream.findPreferredSite() // A later token's client may find the first endpoint down.
 	return connected, nil
+}
+
+// waitForPreferredSite returns the site of the proxy's first endpoint, which is the same for every token.
+func (upstream *upstream) waitForPreferredSite(ctx context.Context) (string, error) {
+	if site := upstream.proxy.preferredSite.Load(); site != nil {
+		return *site, nil
+	}
+	site, err := upstream.client.Load().WaitForPreferredSite(ctx)
+	if err != nil {
+		return "", err
+	}
+	upstream.proxy.preferredSite.CompareAndSwap(nil, &site)
+	return *upstream.proxy.preferredSite.Load(), nil
+}
+
+// findPreferredSite is waitForPreferredSite without the wait. It returns "" while the site is unknown.
+func (upstream *upstream) findPreferredSite() string {
+	ctx, cancel := context.WithCancel(upstream.lifetime)
+	cancel()
+	site, _ := upstream.waitForPreferredSite(ctx)
+	return site
 }
 
 func dialRawSocket(ctx context.Context, network, address string) (net.Conn, error) {
@@ -150,18 +172,32 @@ func (upstream *upstream) AdmitItem(item streamItem) (itemSender, error) {
 	if item.IsInBatch {
 		limiter = proxy.batchLimiter
 	}
-	site, err := connected.GetHomeSite(item.GrantID)
-	if err == nil {
-		err = limiter.acquireSlot(item.Class, site, connected.GetPreferredSite(), connected.GetSiteCount())
-	}
-	if err != nil {
+	// Items whose home is not in the known layout share the limit of the site "" while they wait for a read of it.
+	site, isKnown := connected.FindKnownHomeSite(item.GrantID)
+	if err := limiter.acquireSlot(item.Class, site, connected.GetPreferredSite(), connected.GetSiteCount()); err != nil {
 		proxy.recordResult(item.Operation, site, err)
 		return nil, convertClientError(err)
 	}
 	return func() (httpapi.Result, error) {
+		if !isKnown {
+			return upstream.sendItemWithUnknownHome(item, limiter)
+		}
 		defer limiter.releaseSlot(site)
 		return upstream.sendItem(item, site)
 	}, nil
+}
+
+func (upstream *upstream) sendItemWithUnknownHome(item streamItem, limiter *siteLimiter) (httpapi.Result, error) {
+	_, err := upstream.client.Load().GetHomeSite(item.GrantID)
+	if limiter.releaseSlot(""); err != nil {
+		upstream.proxy.recordResult(item.Operation, "", err)
+		return httpapi.Result{}, convertClientError(err)
+	}
+	sendItem, err := upstream.AdmitItem(item) // The layout only grows, so it now has the home.
+	if err != nil {
+		return httpapi.Result{}, err
+	}
+	return sendItem()
 }
 
 func (upstream *upstream) sendItem(item streamItem, site string) (httpapi.Result, error) {
