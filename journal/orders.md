@@ -37,7 +37,11 @@ Fetching the next pool's units looked like a gain of 47 ms over eight seeds. Ove
 It is in the commit "Fetch the next option's units while a choice waits", and was removed.
 
 `TestChoicesSellEverySeat` first bounded the p99 by two round trips, and from that commit only the p90. In 60 seeds of a model-labelled review, the p99 exceeded that bound in 29. The p95 was at most 276 ms, and
-the longest wait 764. The test now bounds those two, by 300 ms and 1 s.
+the longest wait 764. The test then bounded those two, by 300 ms and 1 s.
+
+A larger sample showed that a seed's p95 also exceeds 300 ms: in 7 of 400 seeds before the queries for a sale, and in 12 of 1,501 after them. Unrelated changes moved seed 1 into that tail, where
+calls wait 400 ms for a section's last units while later sections have many. Two attempts to leave such a section after `ChoiceWaitTime` made no clear difference: 7 and 19 of 1,501.
+The bound of 1 s stays for each seed. `TestChoicesKeepTheirMeanP95Wait` bounds the mean p95 of 16 seeds by 250 ms; it is 217 over 1,501. By that sample, it detects a growth of all waits by 35 ms about half the time, and the bound for each of four seeds did so a quarter of the time.
 
 ## The cost to plain grants
 

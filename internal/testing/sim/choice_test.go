@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 func makeChoice(id string, minQuantity, quantity int64, pools ...string) protocol.Request {
@@ -66,25 +67,40 @@ func TestChoiceSellsWhatIsReachableInACut(t *testing.T) {
 	scenario.finish()
 }
 
-func TestChoicesSellEverySeat(t *testing.T) {
-	runSeeds(t, 4, func(t *testing.T, seed uint64) {
-		const roundTrip, sectionLimit = 150 * time.Millisecond, 200
-		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip}, 10_000)
-		sections := make([]string, 8)
-		for index := range sections {
-			sections[index] = fmt.Sprint("section-", index)
-			scenario.expectCode(protocol.CodeOK, 0, makeChild(sections[index], showPool, sectionLimit))
-		}
-		calls := scenario.runArrivals(5*time.Millisecond, 5*time.Second, func() *Call {
-			home := scenario.cluster.GetBroker(sections[0], scenario.drawSite())
-			return scenario.submitAtHome(makeChoice(scenario.MakeShardID(home), 1, drawUniform[int64](scenario.random, 1, 4), sections...), nil)
-		})
-		scenario.expectUnits(int64(len(sections)*sectionLimit), 0)
-		// The p99 exceeds two round trips in many seeds: see journal/orders.md.
-		for quantile, limit := range map[float64]time.Duration{0.95: 2 * roundTrip, 1: time.Second} {
-			wait := getWaitQuantile(calls, quantile)
-			scenario.require(wait <= limit, "quantile=%v has wait=%v, expected at most %v", quantile, wait, limit)
-		}
-		scenario.finish()
+// sellEverySeatByChoices returns the p95 of the waits.
+func sellEverySeatByChoices(t *testing.T, seed uint64) time.Duration {
+	const roundTrip, sectionLimit = 150 * time.Millisecond, 200
+	scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}, MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip}, 10_000)
+	sections := make([]string, 8)
+	for index := range sections {
+		sections[index] = fmt.Sprint("section-", index)
+		scenario.expectCode(protocol.CodeOK, 0, makeChild(sections[index], showPool, sectionLimit))
+	}
+	calls := scenario.runArrivals(5*time.Millisecond, 5*time.Second, func() *Call {
+		home := scenario.cluster.GetBroker(sections[0], scenario.drawSite())
+		return scenario.submitAtHome(makeChoice(scenario.MakeShardID(home), 1, drawUniform[int64](scenario.random, 1, 4), sections...), nil)
 	})
+	scenario.expectUnits(int64(len(sections)*sectionLimit), 0)
+	longestWait := getWaitQuantile(calls, 1)
+	scenario.require(longestWait <= time.Second, "longestWait=%v, expected at most 1s", longestWait)
+	scenario.finish()
+	return getWaitQuantile(calls, 0.95)
+}
+
+func TestChoicesSellEverySeat(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) { sellEverySeatByChoices(t, seed) })
+}
+
+// One seed's p95 exceeds two round trips in about one of a hundred, so the bound is on the mean: see journal/orders.md.
+func TestChoicesKeepTheirMeanP95Wait(t *testing.T) {
+	longtest.SkipByDefault(t)
+	t.Parallel()
+	const seedCount, maxMeanWait = 16, 250 * time.Millisecond
+	var waitSum time.Duration
+	for seed := range uint64(seedCount) {
+		waitSum += sellEverySeatByChoices(t, seed)
+	}
+	if meanWait := waitSum / seedCount; meanWait > maxMeanWait {
+		t.Errorf("the p95 has meanWait=%v over seedCount=%d, expected at most %v", meanWait, seedCount, maxMeanWait)
+	}
 }
