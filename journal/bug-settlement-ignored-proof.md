@@ -16,6 +16,8 @@ The shard searches for a history that yields every response, and names an amendm
 
 A search in any order first chose a needless addition, which fitted once two releases were swapped. It now prefers the order of the lines.
 
+**Still open:** only the refusal itself names the pool that made a cart sold out, so a replay of one that a cancel has proved names none.
+
 ## Test
 
 `TestLaterResponsesProveUnansweredWrites`, `TestLaterRefusalProvesAnUnansweredDeletion`, `TestRefusalsProveTheStateOfAHold`, `TestImportNamesAnAmendmentThatTheResponsesLeaveAmbiguous`.

@@ -83,6 +83,12 @@ func findProvenOutcome(calls []RecordedCall) protocol.Outcome {
 			return protocol.OutcomeGranted
 		}
 	}
+	// An empty release has found a decided id. If nothing can have returned its units, it had none.
+	if slices.ContainsFunc(calls, func(call RecordedCall) bool { return isEmptyRelease(&call) }) && !slices.ContainsFunc(calls, func(call RecordedCall) bool {
+		return !isEmptyRelease(&call) && (call.Request.Operation != protocol.OperationGrant || call.Request.TTLMillis > 0)
+	}) {
+		return protocol.OutcomeSoldOut
+	}
 	return 0
 }
 

@@ -336,3 +336,14 @@ func TestCallsWithoutUnitsKeepNoUseOfAnIDAlive(t *testing.T) {
 	scenario.expectCode(protocol.CodeCancelled, 0, makeGrant(cancelledID, 1))
 	scenario.require(scenario.expectCode(protocol.CodeOK, 0, emptyRelease).Response.Replayed, "the release of a cancelled id was not imported")
 }
+
+func TestEmptyReleaseProvesTheRefusalOfAnUnansweredGrant(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 3, false)
+	scenario.replaceSite(lostSite)
+	grant := makeGrant(scenario.MakeID(lostSite), 91)
+	release := makeRelease(grant.ID, "", 0)
+	scenario.settle(makeFile(makeLine(release, &protocol.Response{Code: protocol.CodeOK}), makeUnansweredCall(grant)))
+	scenario.require(scenario.expectCode(protocol.CodeSoldOut, 0, grant).Response.Replayed, "the grant was decided again")
+	scenario.require(scenario.expectCode(protocol.CodeOK, 0, release).Response.Replayed, "the release was executed again")
+}
