@@ -129,6 +129,10 @@ type Envelope struct {
 	Placements []PlacementMessage
 	// OutputDelay is the age of the sender's oldest message that still waits for a commit. It is 0 unless commits are slow.
 	OutputDelay time.Duration
+	// RecoveryCount accompanies RequestsIncarnation. It is the number of the last recovery that the sender has fenced.
+	RecoveryCount uint32
+	// MapVersion is the sender's committed version. It accompanies RecordedIncarnation, from cluster version 9 on.
+	MapVersion *uint32
 }
 
 // CountItems returns the number of per-pool messages in the envelope.

@@ -360,8 +360,8 @@ func (z Direction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendUint32(o, uint32(z.From))
 	o = msgp.AppendUint32(o, uint32(z.To))
 	o = msgp.AppendUint64(o, z.Term)
@@ -441,6 +441,12 @@ func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendDuration(o, z.OutputDelay)
+	o = msgp.AppendUint32(o, z.RecoveryCount)
+	if z.MapVersion == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint32(o, *z.MapVersion)
+	}
 	return
 }
 
@@ -817,6 +823,33 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecoveryCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveryCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.MapVersion = nil
+		} else {
+			if z.MapVersion == nil {
+				z.MapVersion = new(uint32)
+			}
+			*z.MapVersion, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MapVersion")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -863,7 +896,12 @@ func (z *Envelope) Msgsize() (s int) {
 	for za0008 := range z.Placements {
 		s += z.Placements[za0008].Msgsize()
 	}
-	s += msgp.DurationSize
+	s += msgp.DurationSize + msgp.Uint32Size
+	if z.MapVersion == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint32Size
+	}
 	return
 }
 

@@ -24,6 +24,8 @@ type registration struct {
 	// laterShards are of later map versions, and get their confirmation once this shard is registered. Shards thus start
 	// to serve in the order of their versions.
 	laterShards []recordedIncarnation
+	// survivorMapVersion is the committed version of a registrar that this shard's recovery has not retired, or nil.
+	survivorMapVersion *uint32
 	// conflict is a conflicting incarnation that a registered shard has received. Either side may be on the wrong disks, so it halts
 	// the shard only until a later leader has the confirmation of the sender.
 	conflict             string
@@ -78,6 +80,7 @@ func (registration *registration) advanceRegistration() {
 		return
 	}
 	if len(registration.pendingRegistrars) == 0 {
+		registration.inheritMapVersion()
 		identity := registration.ledger.GetIdentity()
 		identity.IsRegistered, identity.Disputers, registration.conflict, registration.nextRegistrationAt = true, nil, "", deadline.Never
 		registration.ledger.SetIdentity(identity)
@@ -90,8 +93,28 @@ func (registration *registration) advanceRegistration() {
 		for _, registrar := range registration.pendingRegistrars {
 			envelope := registration.outbox.GetDurableEnvelope(registrar)
 			envelope.RequestsIncarnation, envelope.MapHash = true, mapHash
+			envelope.RecoveryCount = registration.ledger.GetIdentity().RecoveryCount
 		}
 	}
+}
+
+// inheritMapVersion precedes the registration. A new incarnation starts from the version of its recovery's file, which can
+// list uncreated shards. See "Recoveries" in spec/growth.md.
+func (registration *registration) inheritMapVersion() {
+	identity, cluster := registration.ledger.GetIdentity(), registration.Cluster
+	if identity.IsRegistered || registration.survivorMapVersion == nil {
+		return
+	}
+	if version := max(*registration.survivorMapVersion, cluster.GetShardMapVersion(registration.shard)); version < identity.MapVersion {
+		identity.MapVersion, identity.MapHash = version, cluster.HashMap(version)
+		registration.ledger.SetIdentity(identity)
+	}
+}
+
+// lacksRecovery reports whether an added shard may count the confirmation of an incarnation that this shard knows to be retired.
+func (registration *registration) lacksRecovery(envelope *protocol.Envelope) bool {
+	return registration.GetClusterVersion() >= protocol.Version9 && registration.Cluster.GetShardMapVersion(envelope.From) > 0 &&
+		envelope.RecoveryCount < registration.ledger.GetIdentity().RecoveryCount
 }
 
 // checkIncarnation records the sender's incarnation, and reports whether its messages may be handled.
@@ -102,13 +125,16 @@ func (registration *registration) checkIncarnation(envelope *protocol.Envelope) 
 	case identity.Incarnation:
 		registration.pendingRegistrars = slices.DeleteFunc(registration.pendingRegistrars,
 			func(registrar topology.ShardID) bool { return registrar == envelope.From })
+		if envelope.MapVersion != nil && registration.ledger.GetRecoveryNumber(envelope.From) < registration.ledger.GetRecoveryNumber(registration.shard) {
+			registration.survivorMapVersion = envelope.MapVersion
+		}
 	default:
 		registration.handleConflictingIncarnation(envelope)
 	}
 	if !envelope.RequestsIncarnation && len(envelope.Transfers) == 0 {
 		return registration.IsServing()
 	}
-	if envelope.RequestsIncarnation && !registration.checkMap(envelope) {
+	if envelope.RequestsIncarnation && (!registration.checkMap(envelope) || registration.lacksRecovery(envelope)) {
 		return false
 	}
 	recorded := registration.ledger.RecordIncarnation(envelope.From, envelope.Incarnation)
@@ -146,7 +172,10 @@ func (registration *registration) reportIncarnation(recorded recordedIncarnation
 	}
 	registration.includeInMap(recorded.shard)
 	if registration.ledger.GetIdentity().IsRegistered || cluster.GetShardMapVersion(recorded.shard) <= cluster.GetShardMapVersion(registration.shard) {
-		registration.outbox.GetDurableEnvelope(recorded.shard).RecordedIncarnation = recorded.incarnation
+		envelope := registration.outbox.GetDurableEnvelope(recorded.shard)
+		if envelope.RecordedIncarnation = recorded.incarnation; registration.GetClusterVersion() >= protocol.Version9 {
+			envelope.MapVersion = new(registration.GetMapVersion())
+		}
 	} else if !slices.Contains(registration.laterShards, recorded) {
 		registration.laterShards = append(registration.laterShards, recorded)
 	}

@@ -44,6 +44,8 @@ type Coordinator struct {
 	nodes map[topology.NodeID]*protocol.RecoveryReport
 	// surveyedAt precedes those reports.
 	surveyedAt time.Duration
+	// reportedMapVersion is the highest that a shard has reported.
+	reportedMapVersion uint32
 }
 
 // task is a sequence of steps.
@@ -107,7 +109,7 @@ func (c *Coordinator) executeSteps(tasks []*task) ([]*protocol.RecoveryReport, e
 			if version := response.Report.MapVersion; version > c.Cluster.GetMapVersion() {
 				err = fmt.Errorf("the configuration lacks the shards of map_version=%d; use the newest one", version)
 			}
-			reports[index] = response.Report.Recovery
+			reports[index], c.reportedMapVersion = response.Report.Recovery, max(c.reportedMapVersion, response.Report.MapVersion)
 		} else {
 			tasks[index].failureCount++
 		}

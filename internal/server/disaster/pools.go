@@ -57,14 +57,14 @@ func (s *settlement) listPools() (pools []*poolSum) {
 // pollShards replaces the sums. No consistent cut is needed, because only a fence, an import and a settlement change a retired counter.
 func (s *settlement) pollShards() error {
 	s.pools, s.deletions = map[string]*poolSum{}, map[topology.ShardID]*shardDeletions{}
-	err := s.runTasks(makeTasks(s.Cluster.ListShards(), protocol.RecoveryStepReadPools, func(current *task, report *protocol.RecoveryReport) error {
+	err := s.runTasks(makeTasks(s.listShards(), protocol.RecoveryStepReadPools, func(current *task, report *protocol.RecoveryReport) error {
 		for index := range report.Pools {
 			s.addPart(current.shard, report.Phase, &report.Pools[index])
 		}
 		current.requestNextPage(protocol.RecoveryStepReadPools, report)
 		return nil
 	}))
-	if err = cmp.Or(err, s.addRecordedPools()); err == nil {
+	if err = cmp.Or(err, s.checkMapVersion(), s.addRecordedPools()); err == nil {
 		s.addRecordedSales()
 		s.locateCompactedDeletions()
 	}
@@ -201,7 +201,7 @@ func (s *settlement) planCreations() (imports []*plannedImport) {
 
 // settlePools frees each surplus, and gives every shard the tombstones and sales that it may have missed.
 func (s *settlement) settlePools() error {
-	byShard, shards := map[topology.ShardID][]*protocol.Settlement{}, s.Cluster.ListShards()
+	byShard, shards := map[topology.ShardID][]*protocol.Settlement{}, s.listShards()
 	// Every part of a pool gets a lost close before the origin frees the surplus.
 	salesByShard := map[topology.ShardID][]*protocol.Settlement{}
 	for _, pool := range s.listPools() {

@@ -49,6 +49,8 @@ var ErrDeficit = errors.New("the grants exceed the limit; add the releases, canc
 type settlement struct {
 	*Coordinator
 	options SettleOptions
+	// mapVersion has every shard that may serve. The configuration can also list uncreated ones.
+	mapVersion uint32
 	// frozenShards is in ascending order.
 	frozenShards []topology.ShardID
 	pools        map[string]*poolSum
@@ -85,7 +87,7 @@ func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 	for _, runStep := range []func() error{
 		func() error { return s.commitImports(imports) },
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepSeal, nil)) },
-		s.pollShards, s.checkDeficits, s.settlePools,
+		s.pollShards, s.checkDeficits, s.settlePools, s.checkMapVersion,
 		func() error { return s.sendImports(listRestarts(imports), false) },
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepActivate, nil)) },
 	} {
@@ -122,18 +124,40 @@ func (s *settlement) commitImports(imports []*plannedImport) error {
 	return nil
 }
 
+func (s *settlement) listShards() []topology.ShardID {
+	return s.Cluster.LimitToMapVersion(s.mapVersion).ListShards()
+}
+
+// checkMapVersion fails if a shard outside listShards may have started to serve.
+func (s *settlement) checkMapVersion() error {
+	if s.reportedMapVersion > s.mapVersion {
+		return fmt.Errorf("the shards of map_version=%d were created during the settlement; repeat the command", s.reportedMapVersion)
+	}
+	return nil
+}
+
 func (s *settlement) findFrozenShards() error {
 	if err := s.surveyNodes(true); err != nil {
 		return err
 	}
 	reports := map[topology.ShardID]*protocol.RecoveryReport{}
-	err := s.runTasks(makeTasks(s.Cluster.ListShards(), protocol.RecoveryStepDescribe, func(current *task, report *protocol.RecoveryReport) error {
+	for _, shard := range s.Cluster.ListShards() {
+		if s.Cluster.GetRecoveryNumber(shard) > 0 {
+			s.mapVersion = max(s.mapVersion, s.Cluster.GetShardMapVersion(shard))
+		}
+	}
+	recordReport := func(current *task, report *protocol.RecoveryReport) error {
 		if reports[current.shard] = report; report.Phase.IsInheriting() {
 			return fmt.Errorf("shard=%s has not inherited its records; repeat `escrowd cluster recover`", s.Cluster.FormatShard(current.shard))
 		}
 		return nil
-	}))
-	for _, shard := range s.Cluster.ListShards() {
+	}
+	err := s.runTasks(makeTasks(s.listShards(), protocol.RecoveryStepDescribe, recordReport))
+	for err == nil && s.reportedMapVersion > s.mapVersion {
+		s.mapVersion = s.reportedMapVersion
+		err = s.runTasks(makeTasks(s.listShards(), protocol.RecoveryStepDescribe, recordReport))
+	}
+	for _, shard := range s.listShards() {
 		if report := reports[shard]; err == nil && report.Phase != protocol.PhaseActive {
 			s.startedAtMillis = min(s.startedAtMillis, cmp.Or(report.StartedAtMillis, math.MaxInt64))
 			s.frozenShards, s.result.Shards = append(s.frozenShards, shard), append(s.result.Shards, s.describeShard(shard, report))

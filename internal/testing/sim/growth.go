@@ -62,8 +62,9 @@ func (simulator *Simulator) waitForGrowth() {
 
 // checkMapCoverage checks that neither a report nor a deletion has missed a shard that served when call began.
 func (simulator *Simulator) checkMapCoverage(call *Call) {
-	// A page of events needs no commit, so a deposed leader may serve it.
-	if report := call.Response.Report; report != nil && report.Events == nil && report.MapVersion < call.servingMapVersion {
+	// A page of events needs no commit, so a deposed leader may serve it. A node's step of a recovery involves no shard.
+	isShardCall := call.Request.Operation != protocol.OperationRecoverNode
+	if report := call.Response.Report; isShardCall && report != nil && report.Events == nil && report.MapVersion < call.servingMapVersion {
 		simulator.reportViolation("%v reports mapVersion=%d, but mapVersion=%d serves", call, report.MapVersion, call.servingMapVersion)
 	}
 	if call.Request.Operation != protocol.OperationDeletePool || call.Response.Code != protocol.CodeOK {

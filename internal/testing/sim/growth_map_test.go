@@ -103,3 +103,71 @@ func TestSiteThatWasAddedToAnOutdatedFileStartsOnTheCurrentOne(t *testing.T) {
 	scenario.restartSiteWith(siteIndex, nil)
 	scenario.finish()
 }
+
+func TestUncreatedShardDelaysNoSettlement(t *testing.T) {
+	t.Parallel()
+	for _, isAddedFirst := range []bool{true, false} {
+		scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 100)
+		scenario.expectGrantAt(topology.MakeShardID(1, 0), 10, protocol.CodeOK)
+		scenario.RunFor(witnessDelay)
+		if !isAddedFirst {
+			scenario.replaceSite(1)
+		}
+		uncreated := scenario.AddShards(0, 1)[0]
+		deadNode := scenario.cluster.GetPreferredLeader(uncreated)
+		scenario.Kill(deadNode)
+		if isAddedFirst {
+			scenario.replaceSite(1)
+		}
+		scenario.settleFromHistory()
+		for _, shard := range scenario.listSiteShards(1) {
+			read := scenario.expectCode(protocol.CodeOK, 1, protocol.Request{Operation: protocol.OperationReadPools, Query: &protocol.Query{Shard: shard, Pools: []string{showPool}}})
+			scenario.require(read.Response.Report.MapVersion == 0, "%v: expected mapVersion=0", read)
+		}
+		scenario.Start(deadNode)
+		scenario.finishGrowth()
+		scenario.expectGrantAt(uncreated, 90, protocol.CodeOK)
+		scenario.finish()
+	}
+}
+
+func TestRecoveredShardInheritsTheCommittedMap(t *testing.T) {
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 100)
+	added := scenario.AddShards(0, 1)[0]
+	scenario.finishGrowth()
+	scenario.expectGrantAt(added, 10, protocol.CodeOK)
+	scenario.Kill(scenario.cluster.GetPreferredLeader(scenario.AddShards(0, 1)[0]))
+	scenario.RunFor(witnessDelay)
+	scenario.replaceSite(1)
+	scenario.settleFromHistory()
+	for _, shard := range scenario.listSiteShards(1) {
+		read := scenario.expectCode(protocol.CodeOK, 1, protocol.Request{Operation: protocol.OperationReadPools, Query: &protocol.Query{Shard: shard, Pools: []string{showPool}}})
+		scenario.require(read.Response.Report.MapVersion == 1, "%v: expected mapVersion=1", read)
+	}
+	scenario.expectGrantAt(added, 90, protocol.CodeOK)
+}
+
+func TestAddedShardCountsNoConfirmationOfARetiredIncarnation(t *testing.T) {
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 100)
+	added := scenario.AddShards(0, 3)[0]
+	scenario.CreateShards()
+	scenario.WaitUntil("the shard has been created", growthTimeout, func() bool { return scenario.getGroup(added).status.AppliedIndex > 0 })
+	voters := scenario.cluster.GetInitialReplicas(added)
+	// Site 1 confirms the shard before its loss, and site 2 only after its fence.
+	scenario.Partition(scenario.ListSiteNodes(2))
+	scenario.RunFor(3 * time.Second)
+	scenario.require(!scenario.isRegistered(added), "the shard serves without site 2")
+	for _, id := range voters {
+		scenario.nodes[id].staleCluster = scenario.cluster
+	}
+	scenario.Destroy(scenario.ListSiteNodes(1)...)
+	scenario.editCluster(func(cluster *topology.Cluster) {
+		recovered, err := cluster.AppendRecovery(scenario.listSiteShards(1), func(topology.NodeID) bool { return true })
+		scenario.require(err == nil, "err=%v", err)
+		*cluster = *recovered
+	})
+	scenario.RunFor(maxLayoutDelay + time.Second)
+	scenario.network.faults = nil
+	scenario.RunFor(5 * time.Second)
+	scenario.require(!scenario.isRegistered(added), "the shard serves, although no current incarnation of site 1 has confirmed it")
+}
