@@ -338,6 +338,12 @@ func (current *importer) isMintInLimit(request *protocol.Request, claim uint32) 
 }
 
 func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bool, err error) {
+	if call.IsUncertain() && call.Response.Grant.Outcome == protocol.OutcomeSoldOut { // Other lines imply that, but a record knows better.
+		if current.found {
+			return false, nil
+		}
+		call = &protocol.ImportedCall{Request: call.Request, Response: &protocol.Response{Code: protocol.CodeSoldOut}}
+	}
 	request, record, outcome := &call.Request, &current.record, protocol.OutcomeGranted
 	if call.IsSoldOut() {
 		outcome = protocol.OutcomeSoldOut

@@ -108,7 +108,7 @@ func omitUncertainCalls(group []RecordedCall) []RecordedCall {
 	})
 	for index := range group {
 		if call := &group[index]; outcome == protocol.OutcomeSoldOut && call.IsUncertain() && call.Request.Operation == protocol.OperationGrant {
-			call.Response = &protocol.Response{Code: protocol.CodeSoldOut}
+			call.Response = &protocol.Response{Code: call.Response.Code, Grant: protocol.Grant{Outcome: outcome}}
 		}
 	}
 	return group

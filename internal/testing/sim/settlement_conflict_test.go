@@ -339,11 +339,15 @@ func TestCallsWithoutUnitsKeepNoUseOfAnIDAlive(t *testing.T) {
 
 func TestEmptyReleaseProvesTheRefusalOfAnUnansweredGrant(t *testing.T) {
 	t.Parallel()
-	scenario, lostSite, _ := newCutOffSite(t, 3, false)
-	scenario.replaceSite(lostSite)
-	grant := makeGrant(scenario.MakeID(lostSite), 91)
-	release := makeRelease(grant.ID, "", 0)
-	scenario.settle(makeFile(makeLine(release, &protocol.Response{Code: protocol.CodeOK}), makeUnansweredCall(grant)))
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
+	grant, inherited := makeGrant(scenario.MakeID(0), 91), makeGrant(scenario.MakeID(0), 1)
+	scenario.expectCode(protocol.CodeOK, 0, inherited)
+	scenario.expectCode(protocol.CodeOK, 0, makeRelease(inherited.ID, "refund", 0))
+	scenario.RunFor(witnessDelay)
+	scenario.replaceSite(0)
+	release, emptyResponse := makeRelease(grant.ID, "", 0), &protocol.Response{Code: protocol.CodeOK}
+	scenario.settle(makeFile(makeLine(release, emptyResponse), makeUnansweredCall(grant), makeLine(makeRelease(inherited.ID, "", 0), emptyResponse), makeUnansweredCall(inherited)))
+	scenario.expectOrder(inherited.ID, protocol.StateReleased, 0)
 	scenario.require(scenario.expectCode(protocol.CodeSoldOut, 0, grant).Response.Replayed, "the grant was decided again")
 	scenario.require(scenario.expectCode(protocol.CodeOK, 0, release).Response.Replayed, "the release was executed again")
 }
