@@ -2,7 +2,9 @@ package poolcsv
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -10,6 +12,8 @@ import (
 
 const (
 	maxTitleRows = 50
+	// maxRowSize bounds memory, because csv.Reader allocates about 100 bytes per cell.
+	maxRowSize   = 256 << 10
 	monthPattern = `(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)\b`
 )
 
@@ -32,52 +36,82 @@ var (
 	timeLikePattern    = regexp.MustCompile(`(?i)\d:\d\d|\d[-/.]\d\d?[-/.]\d|\d ?[ap]m\b|\d[-. ]*` + monthPattern + `|\b` + monthPattern + `[-. ]+\d`)
 	zoneLikePattern    = regexp.MustCompile(`^(Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/|^(UTC|GMT|[ECMP]T|([A-Z]|A[CEKW]|NZ)[SD]T|[CEW]ES?T)\b|^[+-]\d\d?:\d\d$`)
 	zoneColumnPattern  = regexp.MustCompile(`^tz|timezone|^zone$|utc|gmt|offset`)
-	timeColumnPattern  = regexp.MustCompile(`open|onsale|sales?start`)
+	timeColumnPattern  = regexp.MustCompile(`open|onsale|sales?start|presale|^(start|begin|launch|golive|release)(s?(at|on|date|time|datetime)?)$`)
+	// These names are misspelled columns even beside opens_at.
+	opensAtAliasPattern = regexp.MustCompile(`^(open(s|ing)?|onsale|sales?(start|open)s?)(at|on|date|time)?\d*$`)
+	windowsAliasPattern = regexp.MustCompile(`^(sales?|presale|time)?(window|schedule)s?\d*$`)
 )
 
 // tableReader checks that each line and cell of a file has one reading.
 type tableReader struct {
 	*csv.Reader
 	text string
+	// source limits the bytes that one row can read from text.
+	source *io.LimitedReader
+	// indexByColumn has the first index of each of columns.
+	indexByColumn map[string]int
 	// header has the cells as written, and columns their normalized names.
 	header, columns []string
 	// title is the text above the header.
 	title string
 }
 
+var errRowTooLong = fmt.Errorf("the row exceeds %d KiB: remove its surplus cells, or a stray quote", maxRowSize>>10)
+
+// readCells returns the next row. After errRowTooLong the reader is unusable.
+func (reader *tableReader) readCells() ([]string, error) {
+	offset := int(reader.InputOffset())
+	rowOffset := len(reader.text) - len(strings.TrimLeft(reader.text[offset:], "\n"))
+	reader.source.N = int64(rowOffset - offset + maxRowSize + 1)
+	cells, err := reader.Read()
+	if int(reader.InputOffset())-rowOffset > maxRowSize {
+		return nil, fmt.Errorf("line %d: %w", 1+strings.Count(reader.text[:rowOffset], "\n"), errRowTooLong)
+	}
+	return cells, err
+}
+
 // findHeader returns a reader that is positioned after the header.
 func findHeader(text string) (*tableReader, error) {
+	var sizeErr error
 	for _, delimiter := range ",;\t|" {
-		reader := &tableReader{Reader: csv.NewReader(strings.NewReader(text)), text: text}
+		source := &io.LimitedReader{R: strings.NewReader(text)}
+		reader := &tableReader{Reader: csv.NewReader(source), text: text, source: source}
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
 		for range maxTitleRows {
-			reader.title, reader.columns = text[:reader.InputOffset()], nil
+			reader.title, reader.columns, reader.indexByColumn = text[:reader.InputOffset()], nil, map[string]int{}
 			var err error
-			if reader.header, err = reader.Read(); err != nil {
+			if reader.header, err = reader.readCells(); errors.Is(err, errRowTooLong) {
+				sizeErr = err
+				break
+			} else if err != nil {
 				continue // A title need not be valid CSV.
 			}
 			for _, cell := range reader.header {
 				reader.columns = append(reader.columns, strings.ToLower(columnPunctuationRemover.Replace(foldName(cell))))
+			}
+			for index, column := range slices.Backward(reader.columns) {
+				reader.indexByColumn[column] = index
 			}
 			if reader.hasColumn(nameColumn) && reader.hasColumn(limitColumn) {
 				return reader, nil
 			}
 		}
 	}
-	return nil, fmt.Errorf("none of the first %d rows is a header with the columns name and limit: expected a CSV file", maxTitleRows)
+	return nil, errors.Join(fmt.Errorf("none of the first %d rows is a header with the columns name and limit: expected a CSV file", maxTitleRows), sizeErr)
 }
 
 var columnPunctuationRemover = strings.NewReplacer("_", "", "-", "")
 
 func (reader *tableReader) hasColumn(column string) bool {
-	return slices.Contains(reader.columns, column)
+	_, found := reader.indexByColumn[column]
+	return found
 }
 
 func isIgnored(column string) bool { return !slices.Contains(knownColumns, column) }
 
 // getCell returns "" if the row or the file lacks the column.
 func (reader *tableReader) getCell(cells []string, column string) string {
-	if index := slices.Index(reader.columns, column); index >= 0 && index < len(cells) {
+	if index, found := reader.indexByColumn[column]; found && index < len(cells) {
 		return cells[index]
 	}
 	return ""
@@ -85,11 +119,12 @@ func (reader *tableReader) getCell(cells []string, column string) string {
 
 // findPoolLines returns the lines of text that by themselves have a name and a numeric limit, and their indexes.
 func (reader *tableReader) findPoolLines(text string) (indexes []int, lines []string) {
-	for index, line := range strings.Split(text, "\n") {
-		cells := strings.Split(line, string(reader.Comma))
-		if len(cells) < 2 {
+	index := -1
+	for line := range strings.SplitSeq(text, "\n") {
+		if index++; !strings.ContainsRune(line, reader.Comma) {
 			continue
 		}
+		cells := strings.Split(line, string(reader.Comma))
 		lineReader := csv.NewReader(strings.NewReader(line))
 		lineReader.Comma, lineReader.TrimLeadingSpace = reader.Comma, reader.TrimLeadingSpace
 		if unquoted, err := lineReader.Read(); err == nil {
@@ -146,12 +181,17 @@ func (reader *tableReader) checkLayout(cells []string, rowText string) error {
 // checkIgnoredCells rejects what may be a misnamed opens_at or time_zone, since ignoring it would open the sale at another time.
 // It also rejects site_weights that a delimiter splits over two columns.
 func (reader *tableReader) checkIgnoredCells(cells []string) error {
-	lacksTime, lacksZone := !reader.hasColumn(opensAtColumn), !reader.hasColumn(timeZoneColumn) && reader.getCell(cells, opensAtColumn)+reader.getCell(cells, windowsColumn) != ""
+	lacksOpening := reader.getCell(cells, opensAtColumn)+reader.getCell(cells, windowsColumn) == ""
+	lacksTime, lacksZone := !reader.hasColumn(opensAtColumn), !reader.hasColumn(timeZoneColumn) && !lacksOpening
 	for index, cell := range cells {
 		switch column := reader.columns[index]; {
 		case cell == "" || !isIgnored(column):
 		case index > 0 && reader.columns[index-1] == weightsColumn && weightLikePattern.MatchString(cell):
 			return fmt.Errorf("value=%.80q in column=%.80q may be a site weight: separate site_weights with spaces, or put quotes around them", cell, reader.header[index])
+		case lacksOpening && windowsAliasPattern.MatchString(column):
+			return fmt.Errorf("column=%.80q with value=%.80q may be a window: rename it to windows, or give it an unrelated name", reader.header[index], cell)
+		case lacksOpening && !lacksTime && opensAtAliasPattern.MatchString(column):
+			return fmt.Errorf("column=%.80q with value=%.80q may be an opening time: move the value to opens_at, or give the column an unrelated name", reader.header[index], cell)
 		case lacksTime && (timeLikePattern.MatchString(cell) || timeColumnPattern.MatchString(column)):
 			return fmt.Errorf("column=%.80q with value=%.80q may be an opening time: rename it to opens_at, or add an empty opens_at column", reader.header[index], cell)
 		case lacksZone && (zoneLikePattern.MatchString(cell) || zoneColumnPattern.MatchString(column)):

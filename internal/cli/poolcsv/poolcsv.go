@@ -20,6 +20,7 @@ import (
 const (
 	maxFileSize    = 32 << 20
 	maxShownErrors = 50
+	maxInvalidRows = 1000
 )
 
 // Options resolves the values that a file leaves ambiguous.
@@ -85,9 +86,13 @@ func (parser *rowParser) readRows() (table Table, err error) {
 	lineByName := map[string]int{}
 	for {
 		startOffset := parser.InputOffset()
-		cells, err := parser.Read()
+		cells, err := parser.readCells()
 		if errors.Is(err, io.EOF) {
 			break
+		} else if errors.Is(err, errRowTooLong) {
+			return Table{}, errors.Join(JoinErrors(errs), err)
+		} else if len(errs) == maxInvalidRows {
+			return Table{}, fmt.Errorf("%w\nthe rest of the file is unchecked", JoinErrors(errs))
 		} else if err != nil {
 			errs = append(errs, fmt.Errorf(`%w: put quotes around the whole value, and write a quote inside it as ""`, err))
 			continue

@@ -93,4 +93,8 @@ func (parser *rowParser) addWindows(row *Row, cells []string) (err error) {
 	return err
 }
 
-var windowLikePattern = regexp.MustCompile(`\d:\d\d\S*\s*\.\.([^.]|$)|(^|=)\s*\.\.\s*\d.*:\d\d`)
+const spacesPattern = `[\s\p{Z}\x{200b}\x{feff}]*`
+
+// windowLikePattern matches a time before "..", a time after a leading "..", and a channel's unbounded window.
+var windowLikePattern = regexp.MustCompile(`(?is)\d:\d\d\S*(` + spacesPattern + `([ap]m|z|utc|gmt|[+-][\d:]+))*` + spacesPattern + `\.\.([^.]|$)` +
+	`|(^|[=;\n])` + spacesPattern + `\.\.[^.].*\d:\d\d|=` + spacesPattern + `\.\.([^.]|$)`)

@@ -1,0 +1,41 @@
+package poolcsv
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestEveryValidWindowIsRejectedInAnIgnoredColumn(t *testing.T) {
+	windows := []string{"fans=..", "fan club = .."}
+	for _, date := range []string{"2099-03-01T", "1 Mar 2099 ", "March 1, 2099, ", "27.03.2099 "} {
+		for _, clock := range []string{"10:00", "10:00:00.5", "10:00 AM", "9:00\u202fpm"} {
+			for _, offset := range []string{"", "Z", " UTC", " gmt", " +01:00", " -0500", "\u00a0"} {
+				text := date + clock + offset
+				windows = append(windows, text+"..", ".."+text, "fans = "+text+" ..", text+"..; fans=..", "a=..; .. "+text)
+			}
+		}
+	}
+	for _, window := range windows {
+		_, err := ReadTable(strings.NewReader("name,limit,opens_at,notes\na,1,,\""+window+`"`), Options{Location: time.UTC})
+		if err == nil || !strings.Contains(err.Error(), "may be a window") {
+			t.Errorf("window=%q: got err=%v, expected a rejection", window, err)
+		}
+	}
+}
+
+func TestMisnamedSaleColumnIsRejectedWithAnyValue(t *testing.T) {
+	for _, columns := range []string{"opens_at,window", "opens_at,Sale Windows", "windows,schedule", "opens_at,open_at", "opens_at,On sale", "notes,Start", "notes,launch"} {
+		if table, err := ReadTable(strings.NewReader("name,limit,"+columns+"\na,1,,46447.4"), Options{}); err == nil {
+			t.Errorf("columns=%q: got rows=%v, expected a rejection", columns, table.Rows)
+		}
+	}
+}
+
+func TestNotesRemainIgnored(t *testing.T) {
+	for _, text := range []string{"notes\na,1,,doors at 19:00 or later...", "notes\na,1,,rows 1..20", "doors_open\na,1,,19:00", "window_seat\na,1,,yes", "on_sale\na,1,2099-03-01 10:00Z,yes"} {
+		if _, err := ReadTable(strings.NewReader("name,limit,opens_at,"+text), Options{}); err != nil {
+			t.Errorf("text=%q: got err=%v", text, err)
+		}
+	}
+}
