@@ -48,7 +48,7 @@ func newPoolCommand() *cobra.Command {
 
 	flags.addCommand(group, "get POOL", "Print a pool's status", printPool)
 	addPoolListCommand(group, flags)
-	flags.addCommand(group, "audit POOL", "Check on every shard that free + in flight + allocated = limit", auditPool)
+	flags.addCommand(group, "audit POOL", "Check on every shard that free + in flight + allocated + quarantined = limit", auditPool)
 
 	var prefix string
 	flags.addCommand(group, "audit-all", "Audit every pool, without the rows of its shards", func(ctx context.Context, remote *remote, _ []string) error {

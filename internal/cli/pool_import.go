@@ -28,12 +28,13 @@ type poolImport struct {
 	timeZone                   string
 	options                    poolcsv.Options
 	isDryRun, allowsSimilarity bool
+	overridesSchedules         bool
 }
 
 func addPoolImportCommand(group *cobra.Command, flags *remoteFlags) {
 	importer := &poolImport{flags: flags}
 	command := &cobra.Command{
-		Use: "import FILE.csv", Short: "Create the pools of a CSV file with the columns name, limit and optionally parent, opens_at, time_zone and site_weights",
+		Use: "import FILE.csv", Short: "Create the pools of a CSV file with the columns name, limit and optionally parent, opens_at, time_zone, site_weights and windows",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			table, err := importer.readFile(arguments[0])
@@ -54,6 +55,7 @@ func addPoolImportCommand(group *cobra.Command, flags *remoteFlags) {
 	command.Flags().StringVar(&importer.options.DateOrder, "date-order", "", "dmy, mdy or ymd, for dates such as 01/03/2027")
 	command.Flags().StringVar(&importer.options.DecimalSeparator, "decimal-separator", "", `"." or ",", for limits such as 60,000 and 60.000`)
 	command.Flags().BoolVar(&importer.allowsSimilarity, "allow-similar-names", false, "accept names that differ only by spaces or Unicode form")
+	command.Flags().BoolVar(&importer.overridesSchedules, "override-schedules", false, "apply windows also to pools that were closed, opened or scheduled since")
 	group.AddCommand(command)
 }
 
@@ -82,6 +84,9 @@ func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows
 	}
 	levels, err := importer.selectNewRows(ctx, remote, rows, pools)
 	newRows := slices.Concat(levels...)
+	if err == nil {
+		err = checkTokenScope(ctx, remote, newRows)
+	}
 	if err != nil {
 		return fmt.Errorf("no pool was created:\n%w", err)
 	}
@@ -98,10 +103,12 @@ func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows
 	for _, level := range levels {
 		count, err := importer.createPools(remote, level)
 		if createdCount += count; err != nil {
-			return fmt.Errorf("created %d of %d new pools; the command is safe to repeat:\n%w", createdCount, len(newRows), err)
+			return fmt.Errorf("created at least %d of %d new pools; the command is safe to repeat:\n%w", createdCount, len(newRows), err)
 		}
 	}
-	if err := errors.Join(schedulePools(remote, planSchedules(rows), importer.flags.timeout), placePools(remote, placements, importer.flags.timeout)); err != nil {
+	scheduleErr := importer.scheduleRows(remote, rows, pools)
+	_, placementErr := placePools(remote, placements, importer.flags.timeout) // Their id is new.
+	if err := errors.Join(scheduleErr, placementErr); err != nil {
 		return fmt.Errorf("every pool exists, and the import %w", err)
 	}
 	document := struct {
@@ -129,24 +136,12 @@ func planPlacements(ctx context.Context, remote *remote, rows []poolcsv.Row, poo
 				errs = append(errs, fmt.Errorf("line %d: site_weights names site=%.80q, which is not in the cluster", row.Line, site))
 			}
 		}
-		weights := maps.Clone(row.SiteWeights)
-		maps.DeleteFunc(weights, func(_ string, weight int64) bool { return weight == 0 })
+		weights := selectPositiveWeights(row.SiteWeights)
 		if pool, _ := findPool(pools, row.Name); weights != nil && !maps.Equal(weights, pool.SiteWeights) {
 			placements = append(placements, client.Placement{ID: id, Pool: row.Name, SiteWeights: weights})
 		}
 	}
 	return placements, poolcsv.JoinErrors(errs)
-}
-
-// planSchedules uses a new id, so that a file can restore earlier windows.
-func planSchedules(rows []poolcsv.Row) (schedules []client.Schedule) {
-	id := rand.Text()
-	for _, row := range rows {
-		if row.Windows != nil {
-			schedules = append(schedules, client.Schedule{ID: id, Pool: row.Name, Windows: row.Windows})
-		}
-	}
-	return schedules
 }
 
 // listAllPools returns the pools in the order of their names. It fails if one may be missing.
@@ -191,6 +186,11 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 			// A repeated creation compares opens_at only if it has one.
 			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolExists,
 				"opens at "+formatOpeningTime(pool.OpensAt)+", but its opens_at is empty: restore the time, or run `escrowd pool open` first"))
+		case row.OpensAt.IsZero() && len(pool.Windows) > 0 && !pool.Open:
+			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolExists,
+				fmt.Sprintf("is closed by the schedule %q, but its windows are empty: write them, or run `escrowd pool open` first", poolcsv.FormatWindows(pool.Windows))))
+		case row.Windows != nil && isClosedByCall(pool) && !importer.overridesSchedules:
+			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolExists, "has been closed, and its windows would reopen it: "+overrideAdvice))
 		case pool.Limit != row.Limit || row.Windows == nil && !pool.OpensAt.Equal(row.OpensAt):
 			if row.Windows != nil {
 				row.OpensAt = time.Time{} // The windows override any that the pool was created with.
@@ -208,6 +208,21 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 	}
 	levels, parentErr := poolcsv.GroupByLevel(newRows, parents)
 	return levels[:], errors.Join(poolcsv.JoinErrors(conflicts), poolcsv.CheckReservedNames(newRows), parentErr, err)
+}
+
+// checkTokenScope reads the first and the last of the new names, which the list omits if they are outside the token's
+// prefix. Every name between two that have a prefix has it too.
+func checkTokenScope(ctx context.Context, remote *remote, newRows []poolcsv.Row) error {
+	if len(newRows) == 0 {
+		return nil
+	}
+	compareNames := func(left, right poolcsv.Row) int { return cmp.Compare(left.Name, right.Name) }
+	for _, row := range []poolcsv.Row{slices.MinFunc(newRows, compareNames), slices.MaxFunc(newRows, compareNames)} {
+		if _, err := remote.GetPool(ctx, row.Name); err != nil && !errors.Is(err, client.ErrPoolNotFound) {
+			return fmt.Errorf("line %d: %w", row.Line, err)
+		}
+	}
+	return nil
 }
 
 // makeRowConflict returns a refusal like that of the row's creation. problem continues a sentence about the name.

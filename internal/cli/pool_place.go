@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -55,16 +56,35 @@ func (placer *poolPlacer) placeSelectedPools(ctx context.Context, remote *remote
 	for index, name := range names {
 		placements[index].Pool = name
 	}
-	if err := placePools(remote, placements, placer.flags.timeout); err != nil {
+	supersededPools, err := placePools(remote, placements, placer.flags.timeout)
+	if err != nil {
 		return errors.Join(err, listErr)
 	}
-	result := (&table{header: "ID\tPLACED\tSITE_WEIGHTS"}).addRow(document.ID, len(names), cmp.Or(poolcsv.FormatSiteValues(placer.siteWeights), "automatic"))
+	printSupersededPools(remote, document.ID, supersededPools)
+	document.PlacedCount -= len(supersededPools)
+	result := (&table{header: "ID\tPLACED\tSITE_WEIGHTS"}).addRow(document.ID, document.PlacedCount, cmp.Or(poolcsv.FormatSiteValues(placer.siteWeights), "automatic"))
 	return errors.Join(remote.printResult(document, result), listErr)
 }
 
-func placePools(remote *remote, placements []client.Placement, timeout time.Duration) error {
-	return sendPoolCalls(remote, "placed", placements, timeout, func(ctx context.Context, connection *client.Client, placement client.Placement) (string, error) {
-		_, err := connection.PlacePool(ctx, placement)
-		return placement.Pool, err
-	})
+func placePools(remote *remote, placements []client.Placement, timeout time.Duration) (supersededPools []string, err error) {
+	changes := make([]poolChange, len(placements))
+	for index, placement := range placements {
+		changes[index] = poolChange{
+			pool: placement.Pool,
+			sendCall: func(ctx context.Context, connection *client.Client) (bool, error) {
+				return connection.PlacePool(ctx, placement)
+			},
+			isInForce: func(status client.Pool) bool {
+				return maps.Equal(status.SiteWeights, selectPositiveWeights(placement.SiteWeights))
+			},
+		}
+	}
+	return applyPoolChanges(remote, "placed", changes, timeout)
+}
+
+// selectPositiveWeights returns the weights as a status has them.
+func selectPositiveWeights(weights map[string]int64) map[string]int64 {
+	weights = maps.Clone(weights)
+	maps.DeleteFunc(weights, func(_ string, weight int64) bool { return weight == 0 })
+	return weights
 }

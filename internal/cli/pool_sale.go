@@ -31,7 +31,7 @@ func addSaleCommand(group *cobra.Command, flags *remoteFlags, isOpen bool, use, 
 				return fmt.Errorf("--id=%s repeats an earlier call, and the current state of pool=%s is unknown: %w", id, pool, err)
 			}
 		}
-		if status.Open != isOpen {
+		if status.Open != isOpen || len(status.Windows) > 0 {
 			remote.command.PrintErrf("--id=%s repeats an earlier call, which a later one has superseded; use a new id to %s the pool\n", id, remote.command.Name())
 		}
 		document := struct {

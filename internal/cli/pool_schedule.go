@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -51,19 +52,38 @@ func (scheduler *poolScheduler) scheduleSelectedPools(ctx context.Context, remot
 	for index, name := range names {
 		schedules[index] = client.Schedule{ID: id, Pool: name, Windows: scheduler.windows}
 	}
-	if err := schedulePools(remote, schedules, scheduler.flags.timeout); err != nil {
+	supersededPools, err := schedulePools(remote, schedules, scheduler.flags.timeout)
+	if err != nil {
 		return errors.Join(err, listErr)
 	}
+	printSupersededPools(remote, id, supersededPools)
 	document := struct {
 		client.Schedule
 		ScheduledCount int `json:"scheduled"`
-	}{schedules[0], len(names)}
-	return errors.Join(remote.printResult(document, (&table{header: "ID\tSCHEDULED"}).addRow(id, len(names))), listErr)
+	}{schedules[0], len(names) - len(supersededPools)}
+	return errors.Join(remote.printResult(document, (&table{header: "ID\tSCHEDULED"}).addRow(id, document.ScheduledCount)), listErr)
 }
 
-func schedulePools(remote *remote, schedules []client.Schedule, timeout time.Duration) error {
-	return sendPoolCalls(remote, "scheduled", schedules, timeout, func(ctx context.Context, connection *client.Client, schedule client.Schedule) (string, error) {
-		_, err := connection.SchedulePool(ctx, schedule)
-		return schedule.Pool, err
+func schedulePools(remote *remote, schedules []client.Schedule, timeout time.Duration) (supersededPools []string, err error) {
+	changes := make([]poolChange, len(schedules))
+	for index, schedule := range schedules {
+		changes[index] = poolChange{
+			pool: schedule.Pool,
+			sendCall: func(ctx context.Context, connection *client.Client) (bool, error) {
+				return connection.SchedulePool(ctx, schedule)
+			},
+			isInForce: func(status client.Pool) bool { return hasWindows(status, schedule.Windows) },
+		}
+	}
+	return applyPoolChanges(remote, "scheduled", changes, timeout)
+}
+
+func hasWindows(pool client.Pool, windows []client.Window) bool {
+	return slices.EqualFunc(pool.Windows, windows, func(stored, window client.Window) bool {
+		return stored.Channel == window.Channel && roundUpToMillis(stored.OpensAt) == roundUpToMillis(window.OpensAt) &&
+			roundUpToMillis(stored.ClosesAt) == roundUpToMillis(window.ClosesAt)
 	})
 }
+
+// roundUpToMillis returns the Unix time that a node stores for instant.
+func roundUpToMillis(instant time.Time) int64 { return instant.Add(time.Millisecond - 1).UnixMilli() }

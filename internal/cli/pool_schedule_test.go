@@ -34,7 +34,7 @@ func TestScheduleByNamePrefixAndImport(t *testing.T) {
 		{"grant create tour-a 1 --id @iad:b --channel fans", exitClosed, "pool_closed"},
 		{"pool schedule tour-a --window .. --id ended", exitRefused, "id_conflict"},
 		{"pool open tour-a", 0, ""},
-		{"pool schedule tour-a --window ..2020-01-01T00:00:00Z --id ended", 0, "ended 1"},
+		{"pool schedule tour-a --window ..2020-01-01T00:00:00Z --id ended", 0, "use a new id ID SCHEDULED ended 0"},
 		{"grant create tour-a 1 --id @iad:b", 0, "granted"},
 	})
 }
