@@ -82,8 +82,23 @@ func (shop *shop) completePayment(ctx context.Context, order *order) error {
 	if err == nil && grant.CurrentState == client.StateConfirmed {
 		return shop.saveState(order, statePaid)
 	}
-	if err != nil && !errors.Is(err, client.ErrExpired) && !errors.Is(err, client.ErrReleased) {
+	if err == nil && grant.CurrentState == client.StateUnknown {
+		return fmt.Errorf("id=%s has state=unknown: repeat the confirm after the settlement of the recovery", order.GrantID)
+	}
+	if err != nil && !errors.Is(err, client.ErrExpired) && !errors.Is(err, client.ErrReleased) && !errors.Is(err, client.ErrCancelled) {
 		return err
+	}
+	return shop.refundOrder(order)
+}
+
+// refundOrder ends an order that has no seats, and returns any charge.
+func (shop *shop) refundOrder(order *order) error {
+	var isCharged bool
+	if err := shop.database.readRow("charges", order.Number, &isCharged); err != nil {
+		return err
+	}
+	if !isCharged && order.State == stateEnded {
+		return nil
 	}
 	fmt.Printf("%s: its hold has ended, so the payment is refunded\n", order.Number)
 	if err := shop.setCharge(order, false); err != nil {
@@ -110,6 +125,8 @@ func (shop *shop) finishOrders(ctx context.Context) error {
 			err = errors.Join(err, shop.completePayment(ctx, &order))
 		case stateHolding:
 			err = errors.Join(err, shop.sweepOrder(ctx, &order))
+		case stateEnded: // A sweeper may have overwritten statePaying.
+			err = errors.Join(err, shop.refundOrder(&order))
 		}
 	}
 	return err
