@@ -87,7 +87,7 @@ groups:
       # second counts HTTP requests and streams' messages.
       - alert: EscrowdGrantsUnavailable
         expr: |
-          sum(rate(escrowd_answers_total{operation="grant", result=~".*_unreachable|overloaded|timeout"}[5m]))
+          sum(rate(escrowd_answers_total{operation="grant", result=~".*_unreachable|overloaded|recovering|timeout"}[5m]))
             / sum(rate(escrowd_answers_total{operation="grant"}[5m])) > 0.01
           or
           sum(rate(escrowd_rejections_total{result="overloaded"}[5m]))
@@ -151,7 +151,7 @@ groups:
       # Nodes never see most of these calls, so their alerts do not cover them.
       - alert: EscrowdProxyCallsFailing
         expr: |
-          sum by (instance) (rate(escrowd_proxy_results_total{result=~"no_response|http_error|unavailable|home_unreachable|timeout|overloaded|unauthorized"}[2m]))
+          sum by (instance) (rate(escrowd_proxy_results_total{result=~"no_response|http_error|unavailable|home_unreachable|recovering|timeout|overloaded|unauthorized"}[2m]))
             / sum by (instance) (rate(escrowd_proxy_results_total[2m])) > 0.01
         for: 2m
         labels: {severity: page}

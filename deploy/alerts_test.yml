@@ -37,6 +37,19 @@ tests:
         alertname: EscrowdGrantsUnavailable
         exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: 100% of grant requests get 503, runbook: slow-or-failing-grants}}]
 
+  - name: an unsettled recovery raises the alerts of nodes and proxies
+    interval: 1m
+    input_series:
+      - {series: 'escrowd_answers_total{operation="grant", result="recovering"}', values: 0+600x10}
+      - {series: 'escrowd_proxy_results_total{instance="a", result="recovering"}', values: 0+600x10}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: EscrowdGrantsUnavailable
+        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: 100% of grant requests get 503, runbook: slow-or-failing-grants}}]
+      - eval_time: 10m
+        alertname: EscrowdProxyCallsFailing
+        exp_alerts: [{exp_labels: {severity: page, instance: a}, exp_annotations: {summary: 100% of the calls through a fail, runbook: proxy}}]
+
   - name: rejected batches are compared with served batches, and not with their items
     interval: 1m
     input_series:
