@@ -88,8 +88,19 @@ func (d *Directory) OpenFile(name string) (File, error) { return d.openWithFlags
 
 // OpenDirectFile implements FS.
 func (d *Directory) OpenDirectFile(name string) (File, error) {
+	return d.openAlignedFile(name, BlockSize)
+}
+
+// openAlignedFile bypasses the page cache if the file accepts direct I/O that is aligned to alignment bytes.
+func (d *Directory) openAlignedFile(name string, alignment uint32) (File, error) {
 	file, err := d.openWithFlags(name, directFlags)
 	if errors.Is(err, syscall.EINVAL) { // The file system does not support O_DIRECT.
+		return d.OpenFile(name)
+	}
+	if err == nil && getDirectAlignment(filepath.Join(d.path, name)) > alignment {
+		if err := file.Close(); err != nil {
+			return nil, err
+		}
 		return d.OpenFile(name)
 	}
 	return file, err

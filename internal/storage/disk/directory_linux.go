@@ -11,6 +11,15 @@ import (
 // directFlags has O_DSYNC because gVisor ignores RWF_DSYNC, its per-write equivalent.
 const directFlags = syscall.O_DIRECT | syscall.O_DSYNC
 
+// getDirectAlignment returns the alignment that O_DIRECT needs, or 0 if the kernel does not report it.
+func getDirectAlignment(path string) uint32 {
+	var info unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_DIOALIGN, &info) != nil {
+		return 0
+	}
+	return max(info.Dio_mem_align, info.Dio_offset_align)
+}
+
 // Sync replaces fsync with fdatasync, which needs no journal commit when a
 // write changed neither the file's size nor its extents.
 func (f osFile) Sync() error {

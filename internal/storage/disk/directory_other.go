@@ -5,6 +5,8 @@ package disk
 // Other systems use the page cache and os.File.Sync.
 const directFlags = 0
 
+func getDirectAlignment(string) uint32 { return 0 }
+
 type asyncWriter struct{}
 
 func newAsyncWriter() *asyncWriter           { return nil }
