@@ -47,6 +47,7 @@ func newConfigCommand() *cobra.Command {
 	check := &cobra.Command{Use: "check", Short: "Validate a configuration file and print its nodes", Args: cobra.NoArgs}
 	previousPath := check.Flags().String("previous", "", "also check that the file may replace this one in a running cluster")
 	bindConfigAction(check, func(command *cobra.Command, file *config.File, _ []string) error {
+		var previousCluster *topology.Cluster
 		if *previousPath != "" {
 			previous, err := config.Load(*previousPath)
 			if err != nil {
@@ -55,8 +56,16 @@ func newConfigCommand() *cobra.Command {
 			if err := config.CheckSuccessor(previous.Cluster, file.Cluster); err != nil {
 				return fmt.Errorf("%s cannot replace %s: %w", file.Path, previous.Path, err)
 			}
+			previousCluster = previous.Cluster
 		}
-		return printLayout(command.OutOrStdout(), file.Cluster)
+		// Scripts read the layout, also of a running cluster that has similar labels.
+		if err := printLayout(command.OutOrStdout(), file.Cluster); err != nil {
+			return err
+		}
+		if err := config.CheckHostLabels(previousCluster, file.Cluster); err != nil {
+			return fmt.Errorf("%s: %w", file.Path, err)
+		}
+		return nil
 	})
 	return newCommandGroup("config", "Work with the cluster configuration file", check)
 }

@@ -34,6 +34,9 @@ func AppendLabeledNode(cluster *topology.Cluster, siteIndex int, host, label str
 	if label, err = selectHostLabel(site, host, label); err != nil {
 		return nil, err
 	}
+	if err := checkNewHostLabel(site.Nodes, label); err != nil {
+		return nil, err
+	}
 	site.Nodes = append(site.Nodes, topology.Node{
 		Name:          fmt.Sprintf("%s-%d", site.Name, len(site.Nodes)),
 		Host:          label,
