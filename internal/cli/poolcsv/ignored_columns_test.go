@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func TestEveryValidWindowIsRejectedInAnIgnoredColumn(t *testing.T) {
@@ -38,4 +40,12 @@ func TestNotesRemainIgnored(t *testing.T) {
 			t.Errorf("text=%q: got err=%v", text, err)
 		}
 	}
+}
+
+func TestKnownBugOpeningTimeInAnUnknownFormIsIgnored(t *testing.T) {
+	knownbug.ExpectFailure(t, "on sale at once", func(t *testing.T) {
+		if _, err := ReadTable(strings.NewReader("name,limit,Vorverkauf\na,1,46447.4"), Options{}); err == nil {
+			t.Error("the pool is on sale at once, expected a rejection")
+		}
+	})
 }

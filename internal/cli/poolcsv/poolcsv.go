@@ -89,11 +89,13 @@ func (parser *rowParser) readRows() (table Table, err error) {
 		cells, err := parser.readCells()
 		if errors.Is(err, io.EOF) {
 			break
-		} else if errors.Is(err, errRowTooLong) {
+		}
+		switch {
+		case errors.Is(err, errRowTooLong):
 			return Table{}, errors.Join(JoinErrors(errs), err)
-		} else if len(errs) == maxInvalidRows {
+		case len(errs) == maxInvalidRows:
 			return Table{}, fmt.Errorf("%w\nthe rest of the file is unchecked", JoinErrors(errs))
-		} else if err != nil {
+		case err != nil:
 			errs = append(errs, fmt.Errorf(`%w: put quotes around the whole value, and write a quote inside it as ""`, err))
 			continue
 		}
