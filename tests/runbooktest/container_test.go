@@ -22,7 +22,8 @@ func TestContainers(t *testing.T) {
 	f.requireNoError(err)
 	f.requireResult(f.runShell(fmt.Sprintf("set -a\n%s\nmkdir $HOST_ROOTS\ncd %q\n%s", goEnvironment, f.repository, build)), 0)
 	for _, suffix := range initialHosts {
-		f.requireResult(f.runShell(fmt.Sprintf("mkdir -p -m 1777 $HOST_ROOTS/127.0.%s/{dev/shm,etc}; ssh 127.0.%[1]s '%s'", suffix, prepare)), 0)
+		f.createSharedMemory(f.getHostPath(f.network + suffix))
+		f.requireResult(f.runShell(fmt.Sprintf("mkdir -p -m 1777 $HOST_ROOTS/127.0.%s/etc; ssh 127.0.%[1]s '%s'", suffix, prepare)), 0)
 	}
 	f.requireResult(f.runAsOperator(start), 0)
 	f.runBlock("First start", `"granted"`)

@@ -3,6 +3,7 @@
 package runbooktest
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -111,9 +112,10 @@ func (f *fixture) startUnit(host, name string) error {
 func (f *fixture) prepareHosts(suffixes ...string) {
 	for _, suffix := range suffixes {
 		host := f.network + suffix
-		for _, directory := range []string{"dev/shm", "etc/systemd/system", "usr/local/bin", "var/lib/escrowd"} {
+		for _, directory := range []string{"etc/systemd/system", "usr/local/bin", "var/lib/escrowd"} {
 			f.requireNoError(os.MkdirAll(f.getHostPath(host, directory), 0o700))
 		}
+		f.createSharedMemory(f.getHostPath(host))
 		for _, path := range []string{"bin/escrowd", "deploy/escrowd@.service"} {
 			f.requireNoError(os.Symlink(filepath.Join(f.repository, path), f.getHostPath(host, filepath.Base(path))))
 		}
@@ -136,6 +138,14 @@ func (f *fixture) powerOn(names ...string) {
 	for _, name := range names {
 		root := f.getHostPath(f.findProcess(name).host)
 		f.requireNoError(os.Rename(root+".off", root))
-		f.requireNoError(os.Mkdir(root+"/dev/shm", 0o700))
+		f.createSharedMemory(root)
 	}
+}
+
+// createSharedMemory gives the host at root an empty /dev/shm. Outside a tmpfs, its watermarks would prove nothing.
+func (f *fixture) createSharedMemory(root string) {
+	directory, err := os.MkdirTemp("/dev/shm", "escrowd-runbook-") //nolint:usetesting // It must be on a tmpfs.
+	f.requireNoError(err)
+	f.t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	f.requireNoError(errors.Join(os.Chmod(directory, os.ModeSticky|0o777), os.MkdirAll(root+"/dev", 0o755), os.Symlink(directory, root+"/dev/shm")))
 }

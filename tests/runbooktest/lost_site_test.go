@@ -49,7 +49,7 @@ func (f *fixture) startFormerMachines(nodeIndexes ...int) {
 	for _, index := range nodeIndexes {
 		name, host := fraNodes[index], fmt.Sprintf("%s1.%d", f.network, index+1)
 		f.requireNoError(os.Rename(f.getHostPath(host)+".off", f.getHostPath(host)))
-		f.requireNoError(os.Mkdir(f.getHostPath(host, "dev/shm"), 0o700))
+		f.createSharedMemory(f.getHostPath(host))
 		successor, _ := f.processes.LoadAndDelete(name)
 		f.requireNoError(f.startUnit(host, name))
 		former, _ := f.processes.Swap(name, successor)
@@ -82,7 +82,9 @@ func TestLostSiteThatWasCutOff(t *testing.T) {
 	requireStep(cart+" --timeout 2s", exitDegraded, "recovering")
 	requireQuarantine := func() {
 		t.Helper()
-		f.waitForResult("escrowd pool audit show-1 --json; escrowd pool audit parking --json", 0, `"quarantined":`)
+		f.waitForResult("escrowd pool audit show-1 --json", 0, `"quarantined":`)
+		// The creation of parking can be among the lost commits. Its quarantine is then negative.
+		f.waitForResult(`{ escrowd pool audit parking --json || true; } | grep -E '"quarantined":([0-9]+,"complete":true,"balanced":true|-[0-9]+,"complete":false,"balanced":false)'`, 0)
 	}
 	requireQuarantine()
 	f.writeRecords(`{"op":"grant","id":"@fra:cart"}`)
