@@ -133,6 +133,9 @@ func ReplaceFile(fs disk.FS, name, temporaryName string, write func(disk.File) e
 		}
 		return write(file)
 	})
+	if errors.Is(err, syscall.ENOSPC) {
+		_ = fs.Remove(temporaryName) // It would keep the disk full. If it remains, the next attempt truncates it.
+	}
 	if err != nil {
 		return err
 	}

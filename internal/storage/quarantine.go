@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,7 +36,7 @@ func QuarantineFiles(fs disk.FS, names ...string) error {
 	return err
 }
 
-// CopyToQuarantine durably copies name to a quarantined file. It blocks.
+// CopyToQuarantine durably copies name to a quarantined file, unless a start that failed later has left such a copy. It blocks.
 func CopyToQuarantine(fs disk.FS, name string) error {
 	data, err := ReadFile(fs, name)
 	if err != nil {
@@ -44,6 +45,14 @@ func CopyToQuarantine(fs disk.FS, name string) error {
 	names, err := fs.List()
 	if err != nil {
 		return err
+	}
+	for _, existingName := range names {
+		if !strings.HasPrefix(existingName, name+QuarantineInfix) {
+			continue
+		}
+		if copied, err := ReadFile(fs, existingName); err == nil && bytes.Equal(copied, data) {
+			return fs.SyncDirectory()
+		}
 	}
 	return ReplaceFile(fs, name+findQuarantineSuffix(names, name), "copy"+TemporarySuffix, func(file disk.File) error { return WriteBulk(file, data, 0) })
 }

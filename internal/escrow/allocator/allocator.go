@@ -33,6 +33,7 @@ type Log interface {
 	GetShard() topology.ShardID
 	GetTerm() uint64
 	GetOpenBatchSize() int
+	GetSpaceLevel() protocol.SpaceLevel
 	CanPropose(now time.Duration) bool
 	Propose()
 	GetProposedCount() uint64

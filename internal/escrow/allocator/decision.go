@@ -42,6 +42,9 @@ func (decider *decider) decideNewID(current *call) {
 		decider.calls.completeWithCode(current, protocol.CodeUnsafeName)
 		return
 	}
+	if decider.rejectIfSpaceIsLow(current, getRejectingSpaceLevel(request)) {
+		return
+	}
 	if current.isIDClosed && request.Operation == protocol.OperationGrant && !decider.areAllPoolsDeleted(request) {
 		record := ledger.Record{Outcome: protocol.OutcomeCancelled}
 		decider.ledger.PutRecord(request.ID, &record)

@@ -26,6 +26,7 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 	switch {
 	case !found && operation == protocol.OperationCancel && !pathname.IsSafe(id):
 		editor.calls.completeWithCode(current, protocol.CodeUnsafeName)
+	case !found && current.isWriteWithID() && editor.rejectIfSpaceIsLow(current, protocol.SpaceRefusesIDs):
 	case !found && operation == protocol.OperationCancel:
 		record.Outcome = protocol.OutcomeCancelled
 		editor.executeCancel(current, &record)
@@ -132,7 +133,7 @@ func (editor *grantEditor) executeExtension(current *call, record *ledger.Record
 		editor.calls.completeWithCode(current, protocol.CodeIDConflict)
 		return
 	case isReplay:
-	case editor.failIfItemDeleted(current, record):
+	case editor.rejectIfSpaceIsLow(current, protocol.SpaceRefusesIDs), editor.failIfItemDeleted(current, record):
 		return
 	default:
 		saved = editor.decideExtension(request, record)

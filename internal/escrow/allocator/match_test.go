@@ -29,6 +29,7 @@ type singleShard struct {
 	term           uint64
 	batchCount     uint64
 	isStalled      bool
+	spaceLevel     protocol.SpaceLevel
 	envelopes      []*protocol.Envelope
 	callCount      uint64
 	responseCounts map[protocol.Code]int
@@ -50,6 +51,7 @@ func (shard *singleShard) GetRows() *rowtable.Table                       { retu
 func (*singleShard) GetShard() topology.ShardID                           { return 0 }
 func (shard *singleShard) GetTerm() uint64                                { return shard.term }
 func (shard *singleShard) GetOpenBatchSize() int                          { return shard.openBatchSize }
+func (shard *singleShard) GetSpaceLevel() protocol.SpaceLevel             { return shard.spaceLevel }
 func (shard *singleShard) CanPropose(time.Duration) bool                  { return !shard.isStalled }
 func (*singleShard) ConfirmDelivery(topology.ShardID, time.Duration) bool { return true }
 func (*singleShard) GetLeaderTerm(topology.ShardID) uint64                { return 1 }

@@ -25,6 +25,8 @@ func (lifecycle *poolLifecycle) executeCreate(current *call) {
 	case pool.rights.Account == nil && checkNewPoolName(request.Pool) != protocol.CodeOK:
 		lifecycle.calls.completeWithCode(current, checkNewPoolName(request.Pool))
 		return
+	case pool.rights.Account == nil && lifecycle.rejectIfSpaceIsLow(current, protocol.SpaceRefusesRows):
+		return
 	case pool.rights.Account == nil:
 		sale, err := lifecycle.ledger.GetEarlySale(request.Pool)
 		if lifecycle.recordError(err) {

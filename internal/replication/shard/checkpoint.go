@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
@@ -10,6 +12,7 @@ import (
 	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/escrowd/escrowd/internal/replication/raftnode"
 	"github.com/escrowd/escrowd/internal/replication/recovery"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 const (
@@ -21,6 +24,8 @@ const (
 	// the WAL at about 12 ms per MiB, which a lightly loaded node can avoid at little cost.
 	checkpointInterval    = time.Minute
 	lateCheckpointDivisor = 8
+	// checkpointRetryInterval follows a checkpoint that lacked disk space.
+	checkpointRetryInterval = time.Second
 )
 
 // checkpointer is the state of a replica's checkpoint file, which has one writer at a time.
@@ -30,6 +35,10 @@ type checkpointer struct {
 	segment uint64
 	// rowBytes is the size of the rows in the file.
 	rowBytes int
+	// currentRowBytes approximates their size in memory at the last tick.
+	currentRowBytes int64
+	// nextAttemptAt is a ReplicaManager.clock value.
+	nextAttemptAt time.Duration
 	// successor is the member that takes the place of a replica in recovery.PhaseRetiring.
 	successor      group.MemberID
 	lastCompaction compactionAttempt
@@ -89,8 +98,8 @@ func (m *ReplicaManager) advanceCheckpoints() {
 	}
 	for _, r := range m.replicas {
 		if r.recovery.Phase != recovery.PhaseRemoved && r.checkpointer.segment < m.log.checkpointSegment {
-			if !r.checkpointer.isWriting {
-				r.writeCurrentCheckpoint(func() { m.counters.Checkpoints++ })
+			if !r.checkpointer.isWriting && m.clock >= r.checkpointer.nextAttemptAt && r.hasSpaceForCheckpoint() {
+				r.writeCurrentCheckpoint(r.recordCheckpointResult)
 			}
 			return
 		}
@@ -101,6 +110,15 @@ func (m *ReplicaManager) advanceCheckpoints() {
 	}
 }
 
+func (r *replica) recordCheckpointResult(spaceErr error) {
+	if spaceErr == nil {
+		r.manager.counters.Checkpoints++
+		return
+	}
+	r.checkpointer.nextAttemptAt = r.manager.clock + checkpointRetryInterval
+	r.logger.Warn("checkpoint failed, and will be repeated", "error", spaceErr)
+}
+
 // isCheckpointDue compares the threshold with the WAL's size on disk, where each flush fills whole blocks.
 func (m *ReplicaManager) isCheckpointDue(rowBytes int) bool {
 	threshold := m.config.Tuning.CheckpointBytes
@@ -108,32 +126,49 @@ func (m *ReplicaManager) isCheckpointDue(rowBytes int) bool {
 		threshold /= lateCheckpointDivisor
 	}
 	diskBytes, recordBytes := int(m.log.wal.GetSize()), m.log.appendedOffset-m.log.checkpointOffset
+	if int64(diskBytes) >= m.space.headroomBytes && diskBytes >= m.config.Tuning.CheckpointBytes/segmentsPerCheckpoint {
+		// On a filling disk, the WAL's space matters more than the amortization.
+		return !slices.ContainsFunc(m.replicas, func(r *replica) bool { return !r.hasSpaceForCheckpoint() })
+	}
 	return diskBytes >= threshold && max(recordBytes, diskBytes/paddingCostDivisor) >= checkpointAmortization*rowBytes
 }
 
-func (r *replica) writeCurrentCheckpoint(done func()) {
+// writeCurrentCheckpoint passes a lack of space to done. The previous file and the WAL then still hold the same state.
+func (r *replica) writeCurrentCheckpoint(done func(spaceErr error)) {
 	applied, rows, err := r.state.captureImage()
 	if !r.manager.setError(r.manager.wrapShardError(r.shard, err)) {
 		saved := r.captureCheckpoint(applied, slices.Collect(r.raft.RangeEntriesAfter(applied.Applied.Index)))
-		r.writeCheckpoint(saved, rows, done)
+		fs, finishWrites := r.makeCheckpointFS()
+		r.tryWriteCheckpoint(fs, saved, rows, func(spaceErr error) {
+			finishWrites()
+			done(spaceErr)
+		})
 	}
 }
 
-// writeCheckpoint makes the records that saved covers durable, replaces the file and calls done. It encodes
-// rows off the event loop, so they must not change until then.
+// writeCheckpoint saves a state that the WAL does not hold, so a lack of space stops the node.
 func (r *replica) writeCheckpoint(saved *checkpoint, rows rowTable, done func()) {
+	r.tryWriteCheckpoint(r.manager.config.FS, saved, rows, func(spaceErr error) {
+		if !r.manager.setError(spaceErr) {
+			done()
+		}
+	})
+}
+
+// tryWriteCheckpoint makes the records that saved covers durable, replaces the file and calls done. It encodes
+// rows off the event loop, so they must not change until then. Any error but the file's ENOSPC stops the node.
+func (r *replica) tryWriteCheckpoint(fs disk.FS, saved *checkpoint, rows rowTable, done func(spaceErr error)) {
 	m := r.manager
 	r.checkpointer.isWriting = true
 	segment := m.log.wal.GetSegment()
-	hasFailed := func(err error) bool {
+	wrapError := func(err error) error {
 		if err != nil {
 			err = fmt.Errorf("write the checkpoint of shard=%s: %w", m.config.Cluster.FormatShard(r.shard), err)
 		}
-		return m.setError(err)
+		return err
 	}
-	fs := m.config.FS
 	writeFile := func(err error) {
-		if hasFailed(err) {
+		if m.setError(wrapError(err)) {
 			return
 		}
 		var rowBytes int
@@ -141,10 +176,13 @@ func (r *replica) writeCheckpoint(saved *checkpoint, rows rowTable, done func())
 			rowBytes, err = writeCheckpointFile(fs, saved, rows)
 			return err
 		}, func(err error) {
-			if !hasFailed(err) {
+			if errors.Is(err, syscall.ENOSPC) && m.err == nil {
+				r.checkpointer.isWriting = false
+				done(wrapError(err))
+			} else if !m.setError(wrapError(err)) {
 				r.checkpointer.isWriting = false
 				r.checkpointer.segment, r.checkpointer.rowBytes = segment, rowBytes
-				done()
+				done(nil)
 			}
 		})
 	}

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"errors"
+	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
@@ -79,11 +81,22 @@ func (m *ReplicaManager) advanceCompaction(isTick bool) {
 	} else if m.clock >= m.compactor.nextStepAt {
 		m.runCompactionStep()
 	}
-	for _, r := range m.replicas {
-		if isTick && m.compactor.replica == nil && r.needsCompaction() && r.canStartCompaction() {
+	if isTick && m.compactor.replica == nil {
+		if r := m.selectReplicaToCompact(); r != nil {
 			m.startCompaction(r)
 		}
 	}
+}
+
+// selectReplicaToCompact returns the due replica whose last attempt is the oldest, so that none starves, or nil.
+func (m *ReplicaManager) selectReplicaToCompact() (selected *replica) {
+	for _, r := range m.replicas {
+		if r.needsCompaction() && r.canStartCompaction() &&
+			(selected == nil || r.checkpointer.lastCompaction.nextStartAt < selected.checkpointer.lastCompaction.nextStartAt) {
+			selected = r
+		}
+	}
+	return selected
 }
 
 func (r *replica) needsCompaction() bool {
@@ -102,30 +115,43 @@ func (m *ReplicaManager) startCompaction(r *replica) {
 	m.compactor.replica = r
 	generation := m.config.Retention.GetGeneration(rows)
 	r.checkpointer.lastCompaction.recordStart(generation)
+	if !r.hasSpaceForCheckpoint() {
+		m.endCompaction(fmt.Errorf("availableBytes=%d is too low for a checkpoint of rowBytes=%d: %w", m.space.availableBytes, r.checkpointer.currentRowBytes, syscall.ENOSPC))
+		return
+	}
 	records.SealSegment()
-	r.writeCurrentCheckpoint(func() {
+	r.writeCurrentCheckpoint(func(spaceErr error) {
+		if spaceErr != nil {
+			m.endCompaction(spaceErr)
+			return
+		}
 		m.compactor.job, m.compactor.nextStepAt = records.StartCompaction(generation, length, m.config.Retention.NewFilter(rows)), m.clock
 	})
 }
 
 func (m *ReplicaManager) runCompactionStep() {
-	r := m.compactor.replica
 	m.compactor.stepStartedAt, m.compactor.nextStepAt = m.clock, deadline.Never
 	m.compactor.job.RunStep(func(isFinished bool, err error) {
-		switch {
-		case isFinished:
-			failpoint.Count("compaction_finished")
-			m.counters.Compactions++
-		case err == nil:
+		if isFinished || err != nil {
+			m.endCompaction(err)
+		} else {
 			m.compactor.hasStepEnded, m.compactor.nextStepAt = true, m.clock
-			return
-		case errors.Is(err, storage.ErrCorrupt):
-			m.setError(m.wrapShardError(r.shard, err))
-		case !errors.Is(err, storage.ErrClosed):
-			r.logger.Warn("compaction failed, and will be repeated", "error", err)
 		}
-		m.compactor, r.checkpointer.lastCompaction.nextStartAt = newCompactor(), m.clock+compactionInterval
 	})
+}
+
+func (m *ReplicaManager) endCompaction(err error) {
+	r := m.compactor.replica
+	switch {
+	case err == nil:
+		failpoint.Count("compaction_finished")
+		m.counters.Compactions++
+	case errors.Is(err, storage.ErrCorrupt):
+		m.setError(m.wrapShardError(r.shard, err))
+	case !errors.Is(err, storage.ErrClosed):
+		r.logger.Warn("compaction failed, and will be repeated", "error", err)
+	}
+	m.compactor, r.checkpointer.lastCompaction.nextStartAt = newCompactor(), m.clock+compactionInterval
 }
 
 // StorageUsage sums the record stores of a node's replicas.

@@ -152,7 +152,7 @@ func TestDamagedLeaderDoesNotStopAnIntactFollower(t *testing.T) {
 	leader, follower := s.nodes[0], s.nodes[2]
 	follower.kill()
 	s.runFor(3 * time.Second)
-	leader.manager.findReplica(0).writeCurrentCheckpoint(func() {}) // The WAL can then no longer replace the damaged records.
+	leader.manager.findReplica(0).writeCurrentCheckpoint(func(error) {}) // The WAL can then no longer replace the damaged records.
 	s.runFor(time.Second)
 	follower.start()
 	leader.mayFail = true

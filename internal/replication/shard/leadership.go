@@ -110,7 +110,8 @@ func (l *Leadership) GetRecord(key string) (value []byte, found bool, err error)
 // being paced, the disk is behind, or the leader or the membership is changing. It can become true only
 // after ReplicaManager.Advance or when the open batch grows.
 func (l *Leadership) CanPropose(now time.Duration) bool {
-	if l.isBlocked() || len(l.inflight) >= maxInflightBatches || l.isWaitingForBulkCommit() || l.replica.manager.log.isBacklogged() {
+	if l.isBlocked() || len(l.inflight) >= maxInflightBatches || l.isWaitingForBulkCommit() || l.replica.manager.log.isBacklogged() ||
+		l.replica.manager.isLogPausedForCheckpoint() {
 		return false
 	}
 	log := &l.replica.manager.log

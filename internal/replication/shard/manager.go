@@ -43,6 +43,7 @@ type ReplicaManager struct {
 	preferences   leaderPreferences
 	quarantine    quarantine
 	compactor     compactor
+	space         spaceBudget
 	retiredLogs   []*retiredLog
 	replicas      []*replica // Ordered by shard. Includes the tombstones of removed replicas.
 	leaderships   []*Leadership
@@ -104,6 +105,7 @@ func NewReplicaManager(config Config) (*ReplicaManager, error) {
 	}
 	m.checkWitnessWatermarks(config.Cluster.ListShards())
 	m.planSuccessions() // The next write of a record saves the result.
+	m.loadSpaceBudget()
 	m.beginDiscovery()
 	m.findAwaitedShards()
 	if len(m.replicas) > 0 && !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.recovery.KnowsOfCommit() }) {
@@ -212,6 +214,7 @@ func (m *ReplicaManager) Advance(now time.Duration) error {
 	m.advanceMarks()
 	m.saveMachineID()
 	m.advanceQuarantine()
+	m.advanceSpaceBudget(isTick)
 	m.advanceCheckpoints()
 	m.advanceCompaction(isTick)
 	m.flushUnpacedWrites()

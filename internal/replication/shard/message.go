@@ -81,6 +81,8 @@ type nodeHealth struct {
 	TickDelay       time.Duration
 	IsBackingOff    bool
 	LeadershipCount int
+	// SpaceLevel is the protocol.SpaceLevel of the node's disk. It alone is also set in an append's response, unless it is 0.
+	SpaceLevel uint8
 }
 
 // latencySummary holds two quantiles of a latencyMeter's samples. The zero value means that they are unknown.

@@ -962,8 +962,8 @@ func (z latencySummary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeHealth) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendDuration(o, z.Latency.Median)
@@ -971,6 +971,7 @@ func (z *nodeHealth) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.TickDelay)
 	o = msgp.AppendBool(o, z.IsBackingOff)
 	o = msgp.AppendInt(o, z.LeadershipCount)
+	o = msgp.AppendUint8(o, z.SpaceLevel)
 	return
 }
 
@@ -1041,6 +1042,14 @@ func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SpaceLevel, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SpaceLevel")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1055,7 +1064,7 @@ func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *nodeHealth) Msgsize() (s int) {
-	s = 1 + 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.IntSize
+	s = 1 + 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.Uint8Size
 	return
 }
 

@@ -113,6 +113,9 @@ func (r *replica) admitLeaderMessage(from group.MemberID, message *raftMessage) 
 	} else if isOffer {
 		r.acceptSnapshotOffer(from, message.Term)
 	}
+	if len(message.Entries) > 0 && r.manager.isLogPausedForCheckpoint() {
+		return false
+	}
 	// Refusing appends bounds the unapplied entries while the record store's disk is behind.
 	return r.raft.GetLogSize() <= retainedLogFactor*r.manager.config.Tuning.LogCacheBytes || !r.state.records.IsBacklogged()
 }

@@ -119,6 +119,9 @@ func (r *replica) sendRaftMessage(to group.MemberID, message *raftMessage) {
 		message.History = r.describeHistory()
 	case raftnode.AppendResponse:
 		message.History = r.describeHistory()
+		if level := r.manager.space.level; level != 0 { // A flood could use up the reserve before the next heartbeat.
+			message.Health = &nodeHealth{SpaceLevel: uint8(level)}
+		}
 	}
 	r.sendEnvelope(&envelope{To: to, Raft: message})
 }

@@ -64,7 +64,7 @@ func (r *replica) describeHealth() *nodeHealth {
 	}
 	return &nodeHealth{
 		Latency: latency, TickDelay: m.tickDelays.summary.UpperQuartile,
-		IsBackingOff: r.returnBackoff.isActive(m.clock), LeadershipCount: len(m.leaderships),
+		IsBackingOff: r.returnBackoff.isActive(m.clock), LeadershipCount: len(m.leaderships), SpaceLevel: uint8(m.space.level),
 	}
 }
 

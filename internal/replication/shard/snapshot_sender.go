@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"errors"
+	"math"
 	"math/bits"
 	"time"
 
@@ -37,6 +38,27 @@ type upload struct {
 	image    image
 	rows     rowTable
 	deadline time.Duration
+}
+
+// snapshotProgress holds the highest offsets that a follower has requested since its match last rose. A follower that
+// fails in each transfer, as on a full disk, only requests the same ones again.
+type snapshotProgress struct {
+	recordOffset, rowOffset int64
+	isInstalling            bool
+}
+
+// recordRequest reports whether request goes beyond all earlier ones.
+func (p *snapshotProgress) recordRequest(request *chunkRequest) bool {
+	previous := *p
+	switch {
+	case request.IsImage:
+		p.rowOffset = max(p.rowOffset, request.Offset)
+	case request.Offset == math.MaxInt64:
+		p.isInstalling = true
+	default:
+		p.recordOffset = max(p.recordOffset, request.Offset)
+	}
+	return *p != previous
 }
 
 func (s *supervisor) expireUpload() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/escrowd/escrowd/internal/replication/raftnode"
 )
@@ -58,7 +59,8 @@ type follower struct {
 	// lastProgress is when the follower last had the whole log, or had synced or fetched more of it. Responses
 	// alone do not show that its disk works.
 	lastProgress time.Duration
-	chunkOffset  int64
+	fetched      snapshotProgress
+	spaceLevel   protocol.SpaceLevel
 	isProven     bool
 	nextProbe    time.Duration
 	match        uint64
@@ -122,8 +124,8 @@ func (s *supervisor) recordChunkRequest(from group.MemberID, request *chunkReque
 	if sender == nil {
 		return
 	}
-	if sender.assumedMatch = 0; request.Offset != sender.chunkOffset {
-		sender.chunkOffset, sender.lastProgress = request.Offset, s.replica.manager.clock
+	if sender.assumedMatch = 0; sender.fetched.recordRequest(request) {
+		sender.lastProgress = s.replica.manager.clock
 	}
 }
 
@@ -140,6 +142,9 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 	sender.lastResponse, sender.isProven = r.manager.clock, received.IsProven
 	if sender.match >= s.previous.last {
 		sender.lastProgress = r.manager.clock
+	}
+	if message.Type == raftnode.HeartbeatResponse || message.Type == raftnode.AppendResponse {
+		sender.spaceLevel = protocol.SpaceLevel(message.getHealth().SpaceLevel)
 	}
 	switch {
 	case message.Type == raftnode.HeartbeatResponse:
@@ -165,7 +170,7 @@ func (s *supervisor) admitResponse(received *envelope) bool {
 		// Raft would take it for a repeat of durableIndex, and while probing would resend all that follows.
 		isRedundant := message.Index > s.durableIndex && sender.match >= s.durableIndex
 		if message.Index > sender.match {
-			sender.match, sender.lastProgress = message.Index, r.manager.clock
+			sender.match, sender.lastProgress, sender.fetched = message.Index, r.manager.clock, snapshotProgress{}
 			s.recordAcknowledgement(from, message.Index)
 			if from == s.handOverTarget {
 				s.resetHandOverTimer() // It has yet to sync its campaign.

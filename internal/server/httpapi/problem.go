@@ -111,7 +111,7 @@ var refusals = [...]refusal{
 		"is undecided: the pool's remaining units may be on unreachable shards"},
 	protocol.CodeHomeUnreachable: {newUnavailableProblem("home_unreachable"), false, "depends on a shard that is unreachable"},
 	protocol.CodeRecovering:      {newUnavailableProblem("recovering"), false, "depends on a recovered shard that waits for its settlement"},
-	protocol.CodeOverloaded:      {problemOverloaded, false, "was not admitted: a queue is full, or its shard has too many open holds"},
+	protocol.CodeOverloaded:      {problemOverloaded, false, "was not admitted: a queue is full, or its shard has too many open holds or too little disk space"},
 	protocol.CodeTimeout:         {newUnavailableProblem("timeout"), false, "got no answer in time, and may have been decided"},
 }
 

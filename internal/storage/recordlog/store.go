@@ -67,6 +67,9 @@ type Store struct {
 // Usage is the size of a Store.
 type Usage struct{ RecordCount, DiskBytes, IndexBytes int64 }
 
+// MaxLength bounds the total size of the records that a store ever gets.
+const MaxLength int64 = maxLogLength
+
 // Open opens or creates the files of the store name, verifies every
 // record and builds the index. It blocks. A damaged or short file is storage.ErrCorrupt.
 func Open(fs disk.FS, executor disk.Executor, name string, options Options) (*Store, error) {

@@ -42,6 +42,13 @@ func (row storedRow) getValue() string {
 	return row.content[row.keySize:]
 }
 
+func (row storedRow) getSize() int64 {
+	if row.mutable != nil {
+		return int64(len(row.mutable.content))
+	}
+	return int64(len(row.content))
+}
+
 func isRowBefore(left, right storedRow) bool {
 	return left.sortKey < right.sortKey || left.sortKey == right.sortKey && left.getKey() < right.getKey()
 }

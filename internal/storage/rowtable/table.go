@@ -67,6 +67,9 @@ func (table *Table) Get(key string) (value string, found bool) {
 // CountRows returns the number of rows.
 func (table *Table) CountRows() int { return table.queue.getCurrentTree().rows.Len() }
 
+// CountBytes returns the total size of the keys and values.
+func (table *Table) CountBytes() int64 { return table.queue.getCurrentTree().byteCount }
+
 // GetKeyAt returns the key that rowOffset other keys precede.
 func (table *Table) GetKeyAt(rowOffset int) (key string, found bool) {
 	row, found := table.queue.getCurrentTree().rows.GetAt(rowOffset)

@@ -16,6 +16,7 @@ type rowTree struct {
 	// mutableRows has, by the hash of their keys, rows that were replaced since the last cloneTree. Their next putRow needs neither
 	// a search of the tree nor an allocation: see journal/escrow-cpu.md.
 	mutableRows map[uint64]*mutableRow
+	byteCount   int64
 }
 
 func newRowTree(rankRow RankFunc) *rowTree {
@@ -33,6 +34,7 @@ func loadRowTree(rankRow RankFunc, putRows func(put func(key, value []byte))) *r
 	})
 	var entries [MaxIndexCount][]storedEntry
 	tree.rows.Scan(func(row storedRow) bool {
+		tree.byteCount += row.getSize()
 		rank := tree.getRank(row)
 		for id := range entries {
 			if rank.isInIndex(id) {
@@ -52,7 +54,7 @@ func loadRowTree(rankRow RankFunc, putRows func(put func(key, value []byte))) *r
 
 func (tree *rowTree) cloneTree() *rowTree {
 	tree.mutableRows = map[uint64]*mutableRow{}
-	clone := &rowTree{rows: tree.rows.Copy(), rankRow: tree.rankRow, mutableRows: map[uint64]*mutableRow{}}
+	clone := &rowTree{rows: tree.rows.Copy(), rankRow: tree.rankRow, mutableRows: map[uint64]*mutableRow{}, byteCount: tree.byteCount}
 	for id, index := range tree.indexes {
 		clone.indexes[id] = index.Clone()
 	}
@@ -63,11 +65,13 @@ func (tree *rowTree) putRow(key, value []byte) {
 	hash, rank := xxhash.Sum64(key), tree.rankRow(viewAsString(key), viewAsString(value))
 	if mutable := tree.mutableRows[hash]; mutable != nil && bytes.Equal(mutable.content[:len(mutable.key)], key) {
 		tree.updateIndexes(mutable.key, mutable.rank, rank)
+		tree.byteCount += int64(len(key) + len(value) - len(mutable.content))
 		mutable.content, mutable.rank = append(mutable.content[:len(key)], value...), rank
 		return
 	}
 	row := makeRow(string(key)+string(value), len(key))
 	previous, isReplaced := tree.rows.Set(row)
+	tree.byteCount += row.getSize() - previous.getSize()
 	if !isReplaced {
 		tree.updateIndexes(row.getKey(), Rank{}, rank)
 		return
@@ -84,6 +88,7 @@ func (tree *rowTree) deleteRow(key string) {
 	if !found {
 		return
 	}
+	tree.byteCount -= previous.getSize()
 	if previous.mutable != nil {
 		delete(tree.mutableRows, xxhash.Sum64String(key))
 	}

@@ -111,10 +111,20 @@ func (w *WAL) maintainSegments() {
 	}
 	oldest := w.segments[0]
 	oldestName := formatSegmentName(oldest.number)
-	next := &segment{number: w.segments[len(w.segments)-1].number + 1}
+	last := w.segments[len(w.segments)-1]
+	next := &segment{number: last.number + 1}
+	spareLimit := w.appendSegment + maxSpareSegmentCount
+	if w.isSpaceLow {
+		spareLimit = w.appendSegment + 1
+	}
 	isObsolete := oldest.number < min(w.getRemovalLimit(), w.bounds.saved.firstSegment)
 	switch {
-	case isObsolete && oldest.size >= w.segmentSize && next.number <= w.appendSegment+maxSpareSegmentCount:
+	case last.number > spareLimit: // It has never had a frame, so its number may be used again.
+		w.segments = w.segments[:len(w.segments)-1]
+		w.startMaintenance(nil, nil, func() error {
+			return errors.Join(last.closeFile(), storage.RemoveDurably(w.fs, formatSegmentName(last.number)))
+		})
+	case isObsolete && oldest.size >= w.segmentSize && next.number <= spareLimit:
 		next.size = w.segmentSize
 		w.startMaintenance(oldest, next, func() error { return next.openFrom(w.fs, oldestName) })
 	case w.getFillTarget() > w.filling.filledSize:

@@ -46,6 +46,7 @@ type WAL struct {
 	durableSegment uint64     // holds the last durable frame
 	removalLimit   uint64
 	isMaintaining  bool
+	isSpaceLow     bool
 
 	filling          segmentFill
 	requestedSegment uint64 // the one that PrepareRotation is waiting for, or 0
@@ -180,6 +181,14 @@ func (w *WAL) RemoveSegmentsBefore(number uint64) {
 	w.retainedSize = w.computeRetainedSize()
 	w.startWrite()
 	w.maintainSegments()
+}
+
+// SetLowSpace makes the log keep only one spare segment while isLow is set, and remove the others in the background.
+func (w *WAL) SetLowSpace(isLow bool) {
+	if w.isSpaceLow != isLow {
+		w.isSpaceLow = isLow
+		w.maintainSegments()
+	}
 }
 
 // getRemovalLimit keeps the segment of the last durable frame, to anchor the sequence numbers.

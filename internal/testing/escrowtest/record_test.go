@@ -254,12 +254,13 @@ func (shard *modelShard) GetRecord(key string) (value []byte, found bool, err er
 	return value, found, nil
 }
 
-func (shard *modelShard) DeleteRow(key string)       { shard.PutRow(key, nil) }
-func (shard *modelShard) GetRows() *rowtable.Table   { return shard.replicas[0] }
-func (shard *modelShard) GetShard() topology.ShardID { return shard.ID }
-func (*modelShard) GetTerm() uint64                  { return 1 }
-func (shard *modelShard) GetOpenBatchSize() int      { return len(shard.open.data) }
-func (*modelShard) CanPropose(time.Duration) bool    { return true }
+func (shard *modelShard) DeleteRow(key string)         { shard.PutRow(key, nil) }
+func (shard *modelShard) GetRows() *rowtable.Table     { return shard.replicas[0] }
+func (shard *modelShard) GetShard() topology.ShardID   { return shard.ID }
+func (*modelShard) GetTerm() uint64                    { return 1 }
+func (*modelShard) GetSpaceLevel() protocol.SpaceLevel { return protocol.SpaceSufficient }
+func (shard *modelShard) GetOpenBatchSize() int        { return len(shard.open.data) }
+func (*modelShard) CanPropose(time.Duration) bool      { return true }
 func (shard *modelShard) GetProposedCount() uint64 {
 	return shard.committedBatch + uint64(len(shard.proposed))
 }

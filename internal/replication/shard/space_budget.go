@@ -1,0 +1,230 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/replication/group"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
+)
+
+// The voters of a shard store the same bytes, so their disks fill together, and a failed write stops a node. A shard therefore
+// refuses new ids while the rest of the disk still suffices to complete its grants and to delete pools: docs/storage.md#low-disk-space.
+const (
+	// The reserve is at most 1/reserveDivisor of the disk, so that a small volume stays usable.
+	reserveDivisor = 10
+	// maxReserveFactor times Tuning.CheckpointBytes is what a compaction needs for its largest file.
+	maxReserveFactor = 6
+	// Below spareSegmentFactor times Tuning.CheckpointBytes of headroom, the WAL keeps only one spare segment.
+	spareSegmentFactor = 4
+	// measurementsPerCheckpoint bounds the WAL's growth between two measurements, which otherwise run once per tick.
+	measurementsPerCheckpoint = 32
+
+	// maxAdmittedRowBytes is half of what a checkpoint can hold. The rest is for the pools that other shards create.
+	maxAdmittedRowBytes = 2 << 30
+	// recordLengthReserve is the end of a record log's offsets that grants leave to the other writes.
+	recordLengthReserve = 16 << 30
+	// rowOverheadBytes approximates what getOperationSize adds to a key and a value.
+	rowOverheadBytes = 4
+)
+
+// spaceBudget compares a node's free disk space with the needs of its replicas.
+type spaceBudget struct {
+	// isEnabled is false on a file system that reports no size.
+	isEnabled   bool
+	isMeasuring bool
+	// measuredOffset is sharedLog.appendedOffset at the start of the last measurement.
+	measuredOffset int
+	// temporaryBytes is the size of the checkpoints that are being written. The budget already includes it.
+	temporaryBytes atomic.Int64
+	// pendingBytes is their expected final size.
+	pendingBytes int64
+
+	availableBytes int64
+	// headroomBytes is what can be written before level rises above protocol.SpaceSufficient.
+	headroomBytes int64
+	level         protocol.SpaceLevel
+}
+
+// loadSpaceBudget blocks.
+func (m *ReplicaManager) loadSpaceBudget() {
+	m.measureRows()
+	sizeBytes, availableBytes, err := m.config.FS.MeasureSpace()
+	m.space.isEnabled = err == nil && sizeBytes > 0 && sizeBytes < math.MaxInt64
+	if m.space.availableBytes, m.space.headroomBytes = math.MaxInt64, math.MaxInt64; m.space.isEnabled {
+		m.updateSpaceBudget(int64(sizeBytes), int64(availableBytes))
+	}
+}
+
+func (m *ReplicaManager) measureRows() {
+	for _, r := range m.replicas {
+		if rows := r.state.rows; rows.Table != nil {
+			r.checkpointer.currentRowBytes = rows.CountBytes() + rowOverheadBytes*int64(rows.CountRows())
+		}
+	}
+}
+
+// advanceSpaceBudget measures off the event loop, which a frozen disk must not block.
+func (m *ReplicaManager) advanceSpaceBudget(isTick bool) {
+	if isTick {
+		m.measureRows()
+	}
+	budget, fs := &m.space, m.config.FS
+	isDue := isTick || m.log.appendedOffset-budget.measuredOffset >= m.config.Tuning.CheckpointBytes/measurementsPerCheckpoint
+	if !budget.isEnabled || !isDue || budget.isMeasuring || m.err != nil {
+		return
+	}
+	budget.isMeasuring, budget.measuredOffset = true, m.log.appendedOffset
+	var sizeBytes, availableBytes uint64
+	m.config.Executor.Submit(func() (err error) {
+		sizeBytes, availableBytes, err = fs.MeasureSpace()
+		availableBytes += uint64(budget.temporaryBytes.Load())
+		return err
+	}, func(err error) {
+		if budget.isMeasuring = false; err == nil && m.err == nil { // The next write reports a failed disk.
+			m.updateSpaceBudget(int64(sizeBytes), int64(availableBytes))
+		}
+	})
+}
+
+// getMinReserve covers the WAL's next segment, and the copy of its last one that a restart makes.
+func (m *ReplicaManager) getMinReserve() int64 {
+	return 2 * int64(m.config.Tuning.CheckpointBytes/segmentsPerCheckpoint)
+}
+
+func (m *ReplicaManager) updateSpaceBudget(sizeBytes, availableBytes int64) {
+	// The next checkpoints add the growth of the rows. Their temporary files, and later the records that complete the holds, take
+	// about the size of the rows.
+	var rowNeedBytes int64
+	for _, r := range m.replicas {
+		rowNeedBytes += r.checkpointer.currentRowBytes + max(0, r.checkpointer.currentRowBytes-int64(r.checkpointer.rowBytes))
+	}
+	checkpointBytes := int64(m.config.Tuning.CheckpointBytes)
+	grantReserve := max(m.getMinReserve(), min(sizeBytes/reserveDivisor, maxReserveFactor*checkpointBytes+rowNeedBytes))
+	// A completed hold frees its row only at the next checkpoint, so the writes between two need a second minimum.
+	rowReserve := max(grantReserve, m.getMinReserve()+rowNeedBytes+min(rowNeedBytes, m.getMinReserve()))
+	level := protocol.SpaceSufficient
+	switch {
+	case availableBytes < grantReserve*3/4:
+		level = protocol.SpaceRefusesIDs
+	case availableBytes < grantReserve:
+		level = protocol.SpaceRefusesGrants
+	case availableBytes < rowReserve:
+		level = protocol.SpaceRefusesRows
+	}
+	if level > m.space.level {
+		m.config.Logger.Warn("disk space is low", "space_level", level, "available_bytes", availableBytes, "grant_reserve_bytes", grantReserve, "hold_reserve_bytes", rowReserve)
+	} else if level < m.space.level && level == protocol.SpaceSufficient {
+		m.config.Logger.Info("disk space is sufficient again", "available_bytes", availableBytes)
+	}
+	m.space.availableBytes, m.space.headroomBytes, m.space.level = availableBytes, availableBytes-rowReserve, level
+	m.log.wal.SetLowSpace(m.space.headroomBytes < spareSegmentFactor*checkpointBytes)
+}
+
+// getCheckpointMargin returns the space that a checkpoint must leave to the WAL. A small one needs little, so that it can
+// still free the WAL of a nearly full disk.
+func (r *replica) getCheckpointMargin() int64 {
+	return min(r.checkpointer.currentRowBytes, r.manager.getMinReserve()/2)
+}
+
+// hasSpaceForCheckpoint uses the last measurement.
+func (r *replica) hasSpaceForCheckpoint() bool {
+	return r.manager.space.availableBytes >= r.checkpointer.currentRowBytes+r.getCheckpointMargin()
+}
+
+// checkpointFS fails the writes of a checkpoint before they take the space of the WAL and the record logs.
+type checkpointFS struct {
+	disk.FS
+	budget                     *spaceBudget
+	expectedBytes, marginBytes int64
+	writtenBytes               int64
+}
+
+type checkpointFile struct {
+	disk.File
+	fs *checkpointFS
+}
+
+func (fs *checkpointFS) OpenFile(name string) (disk.File, error) {
+	file, err := fs.FS.OpenFile(name)
+	return checkpointFile{file, fs}, err
+}
+
+func (file checkpointFile) WriteAt(data []byte, offset int64) (int, error) {
+	fs := file.fs
+	requiredBytes := max(int64(len(data)), fs.expectedBytes-offset) + fs.marginBytes
+	if _, availableBytes, err := fs.MeasureSpace(); err == nil && availableBytes < uint64(requiredBytes) {
+		return 0, fmt.Errorf("availableBytes=%d is below requiredBytes=%d: %w", availableBytes, requiredBytes, syscall.ENOSPC)
+	}
+	fs.writtenBytes += int64(len(data))
+	fs.budget.temporaryBytes.Add(int64(len(data)))
+	return file.File.WriteAt(data, offset)
+}
+
+// makeCheckpointFS returns the directory for one checkpoint of the current rows, and a function to call after its last write.
+func (r *replica) makeCheckpointFS() (fs disk.FS, finishWrites func()) {
+	m := r.manager
+	if !m.space.isEnabled {
+		return m.config.FS, func() {}
+	}
+	checked := &checkpointFS{FS: m.config.FS, budget: &m.space, expectedBytes: r.checkpointer.currentRowBytes, marginBytes: r.getCheckpointMargin() / 2}
+	m.space.pendingBytes += checked.expectedBytes
+	return checked, func() {
+		m.space.pendingBytes -= checked.expectedBytes
+		m.space.temporaryBytes.Add(-checked.writtenBytes)
+	}
+}
+
+// isLogPausedForCheckpoint reports whether new entries must wait, because they could take the space of a checkpoint in progress.
+// Only a checkpoint frees the WAL and completed holds, so after its failure the disk would fill.
+func (m *ReplicaManager) isLogPausedForCheckpoint() bool {
+	pendingBytes := m.space.pendingBytes
+	return pendingBytes > 0 && m.space.availableBytes < pendingBytes+min(2*pendingBytes, 2*m.getMinReserve())
+}
+
+// GetSpaceLevel returns the lowest level at which a quorum has space, or a higher one near a limit of the file formats. One
+// full disk thus stops only its node, like any other failure.
+func (l *Leadership) GetSpaceLevel() protocol.SpaceLevel {
+	r := l.replica
+	if l.hasEnded {
+		return protocol.SpaceSufficient
+	}
+	return max(r.supervisor.getQuorumSpaceLevel(), getFormatSpaceLevel(r.checkpointer.currentRowBytes, r.state.recordLength))
+}
+
+func (s *supervisor) getQuorumSpaceLevel() (level protocol.SpaceLevel) {
+	r := s.replica
+	highest := r.manager.space.level
+	for _, member := range s.followerList {
+		if member.spaceLevel > highest && r.state.membership.HasVoter(member.id) && s.isResponsive(member.id) {
+			highest = member.spaceLevel
+		}
+	}
+	hasSpace := func(id group.MemberID) bool {
+		if id == r.id {
+			return r.manager.space.level <= level
+		}
+		return s.isResponsive(id) && s.getFollower(id).spaceLevel <= level
+	}
+	for level < highest && !r.state.membership.HasQuorum(hasSpace) {
+		level++
+	}
+	return level
+}
+
+func getFormatSpaceLevel(rowBytes, recordLength int64) protocol.SpaceLevel {
+	switch remainingLength := recordlog.MaxLength - recordLength; {
+	case remainingLength < recordLengthReserve*3/4:
+		return protocol.SpaceRefusesIDs
+	case remainingLength < recordLengthReserve:
+		return protocol.SpaceRefusesGrants
+	case rowBytes >= maxAdmittedRowBytes:
+		return protocol.SpaceRefusesRows
+	default:
+		return protocol.SpaceSufficient
+	}
+}
