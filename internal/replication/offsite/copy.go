@@ -45,6 +45,8 @@ type Copy struct {
 	callbacks       []func(error)
 	compaction      copyCompaction
 	err             error
+	// journalErr is set if OpenCopy has dropped the frames after a damaged one.
+	journalErr error
 }
 
 // OpenCopy verifies a copy off the event loop, or creates an empty one. Damage is storage.ErrCorrupt.
@@ -76,13 +78,14 @@ func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
 			}
 		}
 		c.current.End = c.GetReceivedEnd()
-		c.durable = c.current
-		if s.IsBackup { // An earlier release may have written it.
-			if err := verifyJournalEnd(id, journal, c.current.End.Length); err != nil {
-				done(nil, errors.Join(err, c.Close()))
+		if c.journalErr = verifyJournalEnd(id, journal, c.current.End.Length); c.journalErr != nil {
+			if s.IsBackup { // An earlier release may have written it.
+				done(nil, errors.Join(c.journalErr, c.Close()))
 				return
 			}
+			c.current.Session = protocol.CopySession{} // The prefix remains a source, but lacks acknowledged records.
 		}
+		c.durable = c.current
 		done(c, nil)
 	})
 }

@@ -112,6 +112,8 @@ func (h *Holder) openCopy(held *heldCopy) {
 	h.config.OpenCopy(held.id, func(opened *Copy, err error) {
 		if held.Copy, held.isBusy, held.isDamaged = opened, false, errors.Is(err, storage.ErrCorrupt); err != nil {
 			h.recordFailure(held, err)
+		} else if opened.journalErr != nil {
+			h.config.Logger.Error("an off-site copy has lost records; keeping its prefix", "error", opened.journalErr)
 		}
 		held.runDeferred()
 	})

@@ -82,7 +82,8 @@ func (h *Holder) receiveForOpenCopy(held *heldCopy, from topology.NodeID, messag
 		}
 		isRejected := held.ApplyUpdate(update) != nil && update.End.Length > held.records.GetLength()
 		isMismatch := isRejected && update.Start == held.GetReceivedEnd()
-		if message.Session.Compare(held.current.Session) > 0 && held.hasPrefix(message.Position) {
+		// A copy that has lost records can have the session's start, and yet lack what it has acknowledged since.
+		if !isRejected && message.Session.Compare(held.current.Session) > 0 && held.hasPrefix(message.Position) {
 			held.setSession(message.Session)
 		}
 		receivedAt := h.now
