@@ -9,6 +9,8 @@
 **Fix.** A checkpoint of the current state starts only if it fits, checks the space before each write, and is repeated later after `ENOSPC`. The previous file and the WAL hold the same state.
 An atomic file removes its temporary file after `ENOSPC`.
 
-**Cost.** The deleted pool's space stays in use until the checkpoint fits.
+**The same symptom by another route.** Deleting the pool that had the holds still stopped two voters, because the removal of their rows filled the WAL. It now waits while the shard refuses grants.
 
-**Test.** `TestDeletionWaitsForTheSpaceOfItsCheckpoint`, `TestENOSPCAtEachWriteOfACheckpointStopsNoNode`.
+**Cost.** The deleted pool's space stays in use until the checkpoint fits, which may need a larger disk.
+
+**Test.** `TestDeletionWaitsForTheSpaceOfItsCheckpoint`, `TestENOSPCAtEachWriteOfACheckpointStopsNoNode`, `TestSweepsAndExpiriesWaitForSpace`.

@@ -1,7 +1,7 @@
 package protocol
 
 // SpaceLevel says which writes a shard refuses with CodeOverloaded for lack of storage. Each level includes the lower ones. No level
-// refuses a read, a replay, a deletion, or the confirm, release, cancel or expiry of a grant.
+// refuses a replay or a deletion.
 type SpaceLevel uint8
 
 // Replicas exchange these numbers.
@@ -14,4 +14,6 @@ const (
 	SpaceRefusesGrants SpaceLevel = 2
 	// SpaceRefusesIDs refuses new adjustments, extensions and amendments, and every write to an unused id.
 	SpaceRefusesIDs SpaceLevel = 3
+	// SpaceRefusesCompletions refuses confirms, releases and cancels, and defers expiries. They would stop every voter.
+	SpaceRefusesCompletions SpaceLevel = 4
 )

@@ -55,7 +55,8 @@ func (expiries *expiryScheduler) expireLateHolds() {
 }
 
 func (expiries *expiryScheduler) canStartExpiry() bool {
-	return min(expiries.ledger.GetEarliestExpiry(), expiries.postponedExpiries.GetEarliest()) != deadline.Never && expiries.loader.callCount < maxLoadingCalls/2
+	return min(expiries.ledger.GetEarliestExpiry(), expiries.postponedExpiries.GetEarliest()) != deadline.Never && expiries.loader.callCount < maxLoadingCalls/2 &&
+		expiries.Log.GetSpaceLevel() < protocol.SpaceRefusesCompletions
 }
 
 func (expiries *expiryScheduler) expireDueHolds(count int) {
@@ -122,7 +123,8 @@ func (expiries *expiryScheduler) sweepHolds() {
 }
 
 func (expiries *expiryScheduler) getSweepDeadline() time.Duration {
-	if !expiries.ledger.HasStaleHolds() || !expiries.outbox.hasRoom(maxExpiryBacklog) {
+	// A sweep adds to the WAL, and frees no disk space before a checkpoint, which may not fit.
+	if !expiries.ledger.HasStaleHolds() || !expiries.outbox.hasRoom(maxExpiryBacklog) || expiries.Log.GetSpaceLevel() >= protocol.SpaceRefusesGrants {
 		return deadline.Never
 	}
 	return expiries.nextSweepAt

@@ -67,7 +67,7 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 func (editor *grantEditor) executeConfirm(current *call, record *ledger.Record) {
 	id, isReplay := current.request.ID, record.ConfirmedUnits > 0
 	if !isReplay && record.Remaining > 0 {
-		if editor.failIfItemDeleted(current, record) {
+		if editor.rejectIfSpaceIsLow(current, protocol.SpaceRefusesCompletions) || editor.failIfItemDeleted(current, record) {
 			return
 		}
 		editor.ledger.Confirm(id, record)
@@ -174,6 +174,7 @@ func (editor *grantEditor) executeRelease(current *call, record *ledger.Record) 
 		editor.calls.completeWithCode(current, protocol.CodeIDConflict)
 	case found:
 		editor.releaser.completeRelease(current, saved, true)
+	case editor.rejectIfSpaceIsLow(current, protocol.SpaceRefusesCompletions):
 	case request.Quantity > remaining:
 		editor.calls.completeWithCode(current, protocol.CodeReleaseExceedsGrant)
 	case remaining == 0:
@@ -184,6 +185,9 @@ func (editor *grantEditor) executeRelease(current *call, record *ledger.Record) 
 }
 
 func (editor *grantEditor) executeCancel(current *call, record *ledger.Record) {
+	if !record.HasCancelResult && editor.rejectIfSpaceIsLow(current, protocol.SpaceRefusesCompletions) {
+		return
+	}
 	if current.request.IfHeld && record.State == protocol.StateConfirmed {
 		if !failpoint.IsEnabled("cancel_ignores_condition") {
 			editor.calls.completeWithCode(current, protocol.CodeConfirmed)
@@ -205,6 +209,9 @@ func (editor *grantEditor) executeCancel(current *call, record *ledger.Record) {
 // expireBeforeCall expires an overdue hold, and reports whether the call may run now. If the expiry has to wait, so does the
 // call, which would reveal it.
 func (editor *grantEditor) expireBeforeCall(current *call) (isAdmitted bool) {
+	if editor.rejectIfSpaceIsLow(current, protocol.SpaceRefusesCompletions) {
+		return false
+	}
 	failpoint.Count("expiry_precedes_call")
 	if !editor.dispatchExpiry(current.request.ID, true) {
 		editor.calls.completeWithCode(current, protocol.CodeOverloaded)

@@ -2,12 +2,13 @@ package allocator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 func TestEachSpaceLevelRefusesOnlyItsWrites(t *testing.T) {
-	const neverRefused = protocol.SpaceRefusesIDs + 1
+	const neverRefused = protocol.SpaceRefusesCompletions + 1
 	hold := protocol.Request{Operation: protocol.OperationGrant, ID: "hold", Pool: "a", Quantity: 2, TTLMillis: hourMillis}
 	refusal := protocol.Request{Operation: protocol.OperationGrant, ID: "refusal", Pool: "a", Quantity: 100}
 	extension := protocol.Request{Operation: protocol.OperationExtend, ID: "hold", ReleaseID: "first", TTLMillis: 2 * hourMillis}
@@ -32,9 +33,9 @@ func TestEachSpaceLevelRefusesOnlyItsWrites(t *testing.T) {
 		{extension, protocol.CodeOK, neverRefused},
 		{protocol.Request{Operation: protocol.OperationCreatePool, Pool: "a", Quantity: 10}, protocol.CodeOK, neverRefused},
 		{protocol.Request{Operation: protocol.OperationGetGrant, ID: "new"}, protocol.CodeGrantNotFound, neverRefused},
-		{protocol.Request{Operation: protocol.OperationConfirm, ID: "hold"}, protocol.CodeOK, neverRefused},
-		{protocol.Request{Operation: protocol.OperationRelease, ID: "hold", ReleaseID: "new", Quantity: 1}, protocol.CodeOK, neverRefused},
-		{protocol.Request{Operation: protocol.OperationCancel, ID: "hold"}, protocol.CodeOK, neverRefused},
+		{protocol.Request{Operation: protocol.OperationConfirm, ID: "hold"}, protocol.CodeOK, protocol.SpaceRefusesCompletions},
+		{protocol.Request{Operation: protocol.OperationRelease, ID: "hold", ReleaseID: "new", Quantity: 1}, protocol.CodeOK, protocol.SpaceRefusesCompletions},
+		{protocol.Request{Operation: protocol.OperationCancel, ID: "hold"}, protocol.CodeOK, protocol.SpaceRefusesCompletions},
 		{protocol.Request{Operation: protocol.OperationDeletePool, Pool: "a", Query: &protocol.Query{Force: true}}, protocol.CodeOK, neverRefused},
 	} {
 		for level := range neverRefused {
@@ -51,6 +52,47 @@ func TestEachSpaceLevelRefusesOnlyItsWrites(t *testing.T) {
 				shard.spaceLevel = protocol.SpaceSufficient
 			}
 			shard.expectCode(test.code, test.request)
+		}
+	}
+}
+
+func TestCompletionsAreReplayedAtTheHighestSpaceLevel(t *testing.T) {
+	shard := newSingleShard(t)
+	shard.createPools(10, "a")
+	requests := []protocol.Request{
+		{Operation: protocol.OperationGrant, ID: "hold", Pool: "a", Quantity: 2, TTLMillis: hourMillis},
+		{Operation: protocol.OperationConfirm, ID: "hold"},
+		{Operation: protocol.OperationRelease, ID: "hold", ReleaseID: "first", Quantity: 1},
+		{Operation: protocol.OperationCancel, ID: "hold"},
+	}
+	for _, request := range requests {
+		shard.expectCode(protocol.CodeOK, request)
+	}
+	shard.spaceLevel = protocol.SpaceRefusesCompletions
+	for _, request := range requests {
+		if !shard.expectCode(protocol.CodeOK, request).Replayed {
+			t.Errorf("request=%+v is no replay", request)
+		}
+	}
+}
+
+func TestSweepsAndExpiriesWaitForSpace(t *testing.T) {
+	for _, level := range []protocol.SpaceLevel{protocol.SpaceRefusesGrants, protocol.SpaceRefusesCompletions} {
+		shard := newSingleShard(t)
+		shard.createPools(10, "a")
+		shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationGrant, ID: "hold", Pool: "a", Quantity: 1, TTLMillis: 5000})
+		if shard.spaceLevel = level; level == protocol.SpaceRefusesGrants {
+			shard.deletePool("a")
+		} else {
+			shard.now.Monotonic, shard.now.WallMillis = shard.now.Monotonic+time.Minute, shard.now.WallMillis+60_000
+			shard.expectCode(protocol.CodeOverloaded, protocol.Request{Operation: protocol.OperationConfirm, ID: "hold"})
+		}
+		if shard.runIterations(50); shard.allocator.ledger.CountHolds() != 1 {
+			t.Errorf("level=%d: the hold was removed without space", level)
+		}
+		shard.spaceLevel--
+		if shard.runIterations(50); shard.allocator.ledger.CountHolds() != 0 {
+			t.Errorf("level=%d: the hold remains", shard.spaceLevel)
 		}
 	}
 }

@@ -109,6 +109,8 @@ func (m *ReplicaManager) updateSpaceBudget(sizeBytes, availableBytes int64) {
 	rowReserve := max(grantReserve, m.getMinReserve()+rowNeedBytes+min(rowNeedBytes, m.getMinReserve()))
 	level := protocol.SpaceSufficient
 	switch {
+	case availableBytes < m.getMinReserve()*5/8:
+		level = protocol.SpaceRefusesCompletions
 	case availableBytes < grantReserve*3/4:
 		level = protocol.SpaceRefusesIDs
 	case availableBytes < grantReserve:
@@ -218,6 +220,8 @@ func (s *supervisor) getQuorumSpaceLevel() (level protocol.SpaceLevel) {
 
 func getFormatSpaceLevel(rowBytes, recordLength int64) protocol.SpaceLevel {
 	switch remainingLength := recordlog.MaxLength - recordLength; {
+	case remainingLength < recordLengthReserve/16:
+		return protocol.SpaceRefusesCompletions
 	case remainingLength < recordLengthReserve*3/4:
 		return protocol.SpaceRefusesIDs
 	case remainingLength < recordLengthReserve:

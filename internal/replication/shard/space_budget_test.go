@@ -114,12 +114,12 @@ func TestSpaceLevelIsThatOfAQuorum(t *testing.T) {
 			}
 		}
 		s.runFor(3 * tickInterval)
-		if level := s.getSpaceLevel(); (level == protocol.SpaceRefusesIDs) != (lowCount >= 2) || lowCount < 2 && level != protocol.SpaceSufficient {
+		if level := s.getSpaceLevel(); (level == protocol.SpaceRefusesCompletions) != (lowCount >= 2) || lowCount < 2 && level != protocol.SpaceSufficient {
 			t.Errorf("lowNodes=%03b has level=%d", lowNodes, level)
 		}
 		s.nodes[2].kill()
 		s.runFor(2 * responsiveTimeout)
-		if level := s.getSpaceLevel(); (level == protocol.SpaceRefusesIDs) != (lowNodes&0b011 != 0) {
+		if level := s.getSpaceLevel(); (level == protocol.SpaceRefusesCompletions) != (lowNodes&0b011 != 0) {
 			t.Errorf("lowNodes=%03b has level=%d without node 2", lowNodes, level)
 		}
 	}
@@ -136,6 +136,7 @@ func TestFormatLimitsRaiseTheSpaceLevel(t *testing.T) {
 		{math.MaxUint32 * 3 / 4, 0, protocol.SpaceRefusesRows},
 		{0, recordlog.MaxLength - 15<<30, protocol.SpaceRefusesGrants},
 		{0, recordlog.MaxLength - 10<<30, protocol.SpaceRefusesIDs},
+		{0, recordlog.MaxLength - 1<<29, protocol.SpaceRefusesCompletions},
 	} {
 		r.checkpointer.currentRowBytes, r.state.recordLength = test.rowBytes, test.recordLength
 		if level := r.leadership.GetSpaceLevel(); level != test.expected {
