@@ -34,8 +34,9 @@ type Config struct {
 	// OpenWatermarks and AreWatermarksRestorable are described in shard.Config.
 	OpenWatermarks          func(shard.WatermarkFile) ([]byte, error)
 	AreWatermarksRestorable bool
-	// MachineID is described in shard.Config.
-	MachineID string
+	// MachineID and IsBootstrapRecorded are described in shard.Config.
+	MachineID           string
+	IsBootstrapRecorded func() bool
 	// DiskWrittenAt is the time of the last write to FS before this process started, or zero.
 	DiskWrittenAt time.Time
 	// Send transmits a packet, which is valid only during the call.
@@ -109,6 +110,7 @@ func New(config Config) (*Engine, error) {
 		Random: config.Random, Logger: config.Logger, Send: engine.packets.addReplication, Tuning: config.Tuning,
 		OpenWatermarks: config.OpenWatermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
 		Retention: ledger.Retention{}, AreWatermarksRestorable: config.AreWatermarksRestorable, GetClusterVersion: engine.GetClusterVersion,
+		IsBootstrapRecorded: config.IsBootstrapRecorded,
 	})
 	if err != nil {
 		return nil, err

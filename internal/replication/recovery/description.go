@@ -87,7 +87,7 @@ func (s *State) describeMarks() string {
 
 func (s *State) describeWitnessWait() string {
 	if missing := s.listMissingWitnesses(); len(missing) > 0 && !s.HasPolledQuorum(s.HasProof) {
-		return fmt.Sprintf("waiting for witnesses=%v to confirm that the voters' disks are current; start or reconnect them, or drain those that are lost", s.listNames(missing))
+		return fmt.Sprintf("waiting for witnesses=%v to confirm that the voters' disks are current; start or reconnect them, and replace or drain those that are lost", s.listNames(missing))
 	}
 	unresponsive, confirming := s.ListUnresponsiveWitnesses(), s.SelectIndependentWitnesses(s.Newest.Voters).ListConfirming()
 	if s.mayHaveUnseenSuccessors(s.Newest) {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/group"
@@ -53,20 +54,32 @@ func (m *ReplicaManager) recordCreationStates(states []creationState) {
 }
 
 func (m *ReplicaManager) createShards(isAddedOnly bool) (states []creationState) {
+	isRefused := !isAddedOnly && m.refusesInitialShards()
 	for _, r := range m.replicas {
-		if !isAddedOnly || m.config.Cluster.GetShardMapVersion(r.shard) > 0 {
+		isAdded := m.config.Cluster.GetShardMapVersion(r.shard) > 0
+		if isAdded || !isAddedOnly && !isRefused {
 			r.createShard()
 		}
 		if r.isOutsideGroup() {
 			continue
 		}
 		state := creationState{Shard: r.shard, IsCreated: r.hasServed, Problem: "waiting for other shards to register it"}
-		if problem := r.describeProblem(); problem != "" {
+		problem := r.describeProblem()
+		if isRefused && !isAdded && !r.recovery.KnowsOfCommit() {
+			problem = "the bootstrap record beside its configuration shows that the shard exists, so mount the data directories, or delete the record if the cluster is new"
+		}
+		if problem != "" {
 			state.Problem = m.getName(m.config.Node) + ": " + problem
 		}
 		states = append(states, state)
 	}
 	return states
+}
+
+// refusesInitialShards covers a request that a node without the record has forwarded. It blocks only while a replica has no data.
+func (m *ReplicaManager) refusesInitialShards() bool {
+	hasNoData := func(r *replica) bool { return !r.recovery.KnowsOfCommit() }
+	return m.config.IsBootstrapRecorded != nil && slices.ContainsFunc(m.replicas, hasNoData) && m.config.IsBootstrapRecorded()
 }
 
 func (r *replica) createShard() {

@@ -25,6 +25,8 @@ type Config struct {
 	OpenWatermarks func(WatermarkFile) ([]byte, error)
 	// AreWatermarksRestorable says that a snapshot may cover that memory after all. It then only reveals an old disk, and proves none.
 	AreWatermarksRestorable bool
+	// IsBootstrapRecorded reports whether this machine has evidence outside FS that the initial shards exist. It may be nil, and may block.
+	IsBootstrapRecorded func() bool
 	// MachineID is constant across the reboots of a machine, and differs between machines. It is empty if it is unknown.
 	MachineID string
 	// RankRow defines the indexes of the rows. Followers keep them too, so that any of them can lead at once.

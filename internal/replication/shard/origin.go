@@ -81,15 +81,16 @@ func (m *ReplicaManager) markCopiedDirectory() error {
 		}
 	}
 	// The canaries are created before the origin, so only a restore removes both.
-	if isCopy = isCopy || saved.IdentityBirth != 0 && !hasCanary; err != nil || !isCopy {
+	if m.restoreMarker.isMissing = saved.IdentityBirth != 0 && !hasCanary; err != nil || !isCopy {
 		return err
 	}
 	return m.markCopy()
 }
 
-// markRestoredLog follows the opening of the WAL. It blocks.
-func (m *ReplicaManager) markRestoredLog() error {
-	if m.restoreMarker.isCopy || m.log.wal.GetDurableSequence() >= m.restoreMarker.foundSequence {
+// markRestoredLog follows the opening of the WAL. walVersion is the highest diskVersion of its records. It blocks.
+func (m *ReplicaManager) markRestoredLog(walVersion byte) error {
+	hasLostCanaries := m.restoreMarker.isMissing && walVersion >= firstRestoreMarkerVersion
+	if m.restoreMarker.isCopy || !hasLostCanaries && m.log.wal.GetDurableSequence() >= m.restoreMarker.foundSequence {
 		return nil
 	}
 	return m.markCopy()

@@ -22,6 +22,8 @@ const (
 	restoreMarkerFieldSize = 16
 	// startRestoreMarkerName is created only at each start, and synced. A power loss can leave restoreMarkerName empty.
 	startRestoreMarkerName = restoreMarkerName + ".start"
+	// firstRestoreMarkerVersion is the first diskVersion that has these files. Its predecessor has only originFileName.
+	firstRestoreMarkerVersion = 5
 )
 
 var restoreMarkerNames = []string{restoreMarkerName, startRestoreMarkerName}
@@ -32,6 +34,8 @@ type restoreMarker struct {
 	isEnabled, isWriting, hasFailed bool
 	// isCopy is set while this file and originFileName must still show that the directory is a copy.
 	isCopy bool
+	// isMissing means that the start found originFileName, but none of restoreMarkerNames.
+	isMissing bool
 	// offset is the sharedLog's durable offset at the last creation, and nextCreation a ReplicaManager.clock value.
 	offset       int
 	nextCreation time.Duration

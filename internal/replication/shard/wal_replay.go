@@ -23,12 +23,14 @@ func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) e
 		},
 	}
 	hasReplayed := map[*replica]bool{}
+	var walVersion byte
 	opened, report, err := wal.Open(m.config.FS, m.config.Executor, options, func(_ uint64, data []byte) error {
 		m.log.checkpointOffset -= len(data) // Replayed records count toward the next checkpoint.
 		var record logRecord
 		if err := decodeFromDisk(data, &record); err != nil {
 			return err
 		}
+		walVersion = max(walVersion, data[0])
 		if len(record.Witnessed) > 0 {
 			m.witness.restoreRecords(record.Witnessed)
 			return nil
@@ -70,7 +72,7 @@ func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) e
 	case report.IsTailRestored:
 		m.config.Logger.Warn("restored an incomplete or damaged last write of the WAL from its copy")
 	}
-	return m.markRestoredLog()
+	return m.markRestoredLog(walVersion)
 }
 
 func newGapError(record *logRecord) error {

@@ -24,3 +24,9 @@ func (node *Node) Bootstrap(isAddedOnly bool) (problems map[topology.ShardID]str
 	}
 	return problems, err
 }
+
+// isBootstrapRecorded implements shard.Config.IsBootstrapRecorded. An unreadable record counts as this cluster's.
+func (node *Node) isBootstrapRecorded() bool {
+	isRecorded, err := config.MayRecordCluster(node.config.BootstrapRecordPath, node.GetCluster().ID)
+	return isRecorded || err != nil
+}

@@ -1,0 +1,13 @@
+# One node without the bootstrap's record made the others create a second cluster
+
+**Found by** a model that reviewed [the record at the nodes](bug-second-bootstrap-through-the-api.md).
+
+**How it showed.** Two of three nodes had the file `bootstrapped`. All rebooted on empty directories, and `cluster bootstrap` was sent to the third. It succeeded, and a pool of 10 units sold 20.
+
+**Cause.** Only the node that received the command read its record. The others obeyed its forwarded request.
+
+**Fix.** Each node reads its own record before it creates an initial shard.
+
+**Not covered.** If two voters of a shard lack the record, they create it, and the third joins them as an empty disk does.
+
+**Test.** `TestForwardedBootstrapCreatesNoShardBesideARecord`.
