@@ -13,6 +13,9 @@ const MaxAuditPageSize = 1000
 // auditRepeatCount is how often an audit with a negative term is repeated before the term counts as real.
 const auditRepeatCount = 2
 
+// minActiveAttemptRate is below the PoolCounters.AttemptRate that one attempt leaves for RecentCreditInterval.
+const minActiveAttemptRate = 0.0001
+
 // Audit is the conservation equation of one pool, read from every shard without a cache.
 type Audit struct {
 	// Totals sums the shards that responded. If one did not, Totals.Limit is the last known limit.
@@ -123,7 +126,7 @@ type poolSum struct {
 }
 
 // sumPools repeats the audits that have a negative term. Shards are read at different instants, so a transfer or a
-// handoff between two reads causes such a term too, but not the same one each time.
+// handoff between two reads causes such a term too.
 func (view *View) sumPools(pools []string) (sums []poolSum, isOverloaded bool) {
 	sums = make([]poolSum, len(pools))
 	for round := range 1 + auditRepeatCount {
@@ -139,7 +142,7 @@ func (view *View) sumPools(pools []string) (sums []poolSum, isOverloaded bool) {
 		}
 		for position, part := range parts {
 			sum := &sums[indexes[position]]
-			part.hasChanged = sum.hasChanged || round > 0 && (part.Totals.Free != sum.Totals.Free || part.Totals.Allocated != sum.Totals.Allocated)
+			part.hasChanged = sum.hasChanged || round > 0 && !part.hasEqualUnits(sum)
 			*sum = part
 		}
 	}
@@ -148,6 +151,19 @@ func (view *View) sumPools(pools []string) (sums []poolSum, isOverloaded bool) {
 
 func (sum *poolSum) hasNegativeTerm() bool {
 	return sum.Totals.Allocated < 0 || slices.ContainsFunc(sum.Links, isOvercredited)
+}
+
+func (sum *poolSum) hasEqualUnits(other *poolSum) bool {
+	return sum.Totals.Free == other.Totals.Free && sum.Totals.Allocated == other.Totals.Allocated && sum.Totals.Limit == other.Totals.Limit &&
+		len(sum.Links) == len(other.Links) &&
+		!slices.ContainsFunc(sum.Links, func(link protocol.LinkBalance) bool { return !slices.Contains(other.Links, link) })
+}
+
+// mayBeInconsistent reports whether writes between the reads can explain every negative term. Equal sums do not exclude that,
+// since a small pool has few states. An overcredited link needs a credit in each round, and a negative Allocated a grant.
+func (sum *poolSum) mayBeInconsistent() bool {
+	return sum.hasChanged || sum.Totals.HasRecentCredit ||
+		sum.Totals.AttemptRate >= minActiveAttemptRate && !slices.ContainsFunc(sum.Links, isOvercredited)
 }
 
 func makeAudit(sum *poolSum) Audit {
@@ -165,7 +181,7 @@ func makeAudit(sum *poolSum) Audit {
 	// These conditions hold at whichever instant each shard is read.
 	isConserved := !sum.HasInvalidShard && totals.Free+audit.InFlight+totals.Allocated+totals.Quarantined == totals.Limit
 	audit.Balanced = audit.Complete && isConserved && !sum.hasNegativeTerm()
-	if isConserved && sum.hasNegativeTerm() && sum.hasChanged {
+	if isConserved && sum.hasNegativeTerm() && sum.mayBeInconsistent() {
 		audit.Complete = false
 	}
 	return audit
