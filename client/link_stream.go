@@ -159,6 +159,7 @@ func (link *link) takeCompletions(completions []completion, results []result, no
 			case call == nil: // It has timed out.
 			case decoded.Status == http.StatusProcessing:
 				call.isParked = true
+				linestream.ReportParking(call.ctx)
 				link.leaveWindow(call)
 				call.shard.latency.forgetRequest(call.ticket)
 			case decoded.Status >= http.StatusOK:

@@ -20,6 +20,9 @@ func NewTable[Owner comparable](limit int) *Table[Owner] {
 	return &Table[Owner]{limit: limit, counts: map[Owner]int{}}
 }
 
+// SetLimit changes the number of slots. Owners keep those that they hold.
+func (table *Table[Owner]) SetLimit(limit int) { table.limit = limit }
+
 // HasRoom reports whether owner may take another slot.
 func (table *Table[Owner]) HasRoom(owner Owner) bool {
 	return table.isBelowShare(table.counts[owner], table.limit-table.totalCount)
@@ -41,17 +44,23 @@ func (table *Table[Owner]) TakeSlot(owner Owner) {
 }
 
 // ReleaseSlot frees a slot that owner holds.
-func (table *Table[Owner]) ReleaseSlot(owner Owner) {
-	if ownCount := table.counts[owner]; ownCount > 1 {
-		table.counts[owner] = ownCount - 1
+func (table *Table[Owner]) ReleaseSlot(owner Owner) { table.ReleaseSlots(owner, 1) }
+
+// ReleaseSlots frees slotCount slots that owner holds.
+func (table *Table[Owner]) ReleaseSlots(owner Owner, slotCount int) {
+	if ownCount := table.counts[owner]; ownCount > slotCount {
+		table.counts[owner] = ownCount - slotCount
 	} else {
 		delete(table.counts, owner)
 	}
-	table.totalCount--
+	table.totalCount -= slotCount
 }
 
 // GetCount returns the slots that owner holds.
 func (table *Table[Owner]) GetCount(owner Owner) int { return table.counts[owner] }
+
+// GetOwnerCount returns the number of owners that hold a slot.
+func (table *Table[Owner]) GetOwnerCount() int { return len(table.counts) }
 
 // GetTotalCount returns the slots that all owners hold.
 func (table *Table[Owner]) GetTotalCount() int { return table.totalCount }

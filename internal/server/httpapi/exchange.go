@@ -193,6 +193,7 @@ func (exchange *Exchange) setLineHeaders() {
 // of 64 KiB or more, so only idleTimeout without any ends the response.
 func (exchange *Exchange) WriteLines(appendLines func(output []byte) ([]byte, error)) {
 	exchange.GetSocket().SetUnsentLimit(maxUnsentBytes)
+	exchange.http.Response.ImmediateHeaderFlush = true // The first line may take longer than a client waits for a header.
 	exchange.writeLinesWithin(idleTimeout, appendLines)
 }
 

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
@@ -28,7 +29,12 @@ func (server *Server) handleListPools(exchange *Exchange) {
 		server.Reject(exchange, problemInvalidRequest, err.Error())
 		return
 	}
-	if !server.lists.WriteList(exchange, filter, server.view.WaitForList(filter)) {
+	notBefore, hasWaited := server.view.WaitForList(filter)
+	// One update of the table wakes every waiting list, and the cost of each is still to come.
+	if hasWaited && !server.WaitForAdmission(exchange, admission.ClassRead) {
+		return
+	}
+	if !server.lists.WriteList(exchange, filter, notBefore) {
 		server.rejectExcessRead(exchange)
 	}
 }

@@ -69,6 +69,7 @@ func (server *Server) handleExport(exchange *Exchange) {
 	}
 	// The lines are written after exchange has been recycled.
 	pool, authorization := exchange.parameter, bytes.Clone(exchange.http.Request.Header.Peek("Authorization"))
+	sendsHeartbeats := len(exchange.http.Request.Header.Peek(HeartbeatHeader)) > 0
 	exchange.WriteLines(func(output []byte) ([]byte, error) {
 		grants, err := export.ReadGrants()
 		token, isAuthenticated := server.authenticate(authorization) // After the read, which can wait for a shard.
@@ -84,9 +85,20 @@ func (server *Server) handleExport(exchange *Exchange) {
 			problem := refusals[protocol.CodeHomeUnreachable].problem
 			output = append(problem.appendDocument(output, "the export is incomplete: "+err.Error()), '\n')
 		}
+		if len(output) == 0 && err == nil && sendsHeartbeats {
+			output = append(output, HeartbeatByte)
+		}
 		return output, err
 	})
 }
+
+const (
+	// HeartbeatHeader makes an export send HeartbeatByte for each round of reads without a line. A proxy can then tell a
+	// filter that matches nothing from a stalled node.
+	HeartbeatHeader = "Escrowd-Heartbeat"
+	// HeartbeatByte occurs nowhere else in JSON Lines, whose strings escape it.
+	HeartbeatByte = '\t'
+)
 
 // parseStateQuery returns StateNone, which no exported grant has, if the parameter is absent.
 func (exchange *Exchange) parseStateQuery() (protocol.State, error) {

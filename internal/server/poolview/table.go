@@ -134,39 +134,42 @@ func (table *Table) updateCoverage() {
 	table.updated = make(chan struct{})
 }
 
-// waitUntil reports whether isReady, which runs under the mutex, became true before deadline.
-func (table *Table) waitUntil(deadline time.Time, isReady func() bool) bool {
-	for {
+// waitUntil returns once isReady, which runs under the mutex, is true, or at deadline.
+func (table *Table) waitUntil(deadline time.Time, isReady func() bool) (isMet, hasWaited bool) {
+	for ; ; hasWaited = true {
 		table.markAsUsed()
 		table.mutex.RLock()
 		ready, updated := isReady(), table.updated
 		table.mutex.RUnlock()
 		if ready {
-			return true
+			return true, hasWaited
 		}
 		select {
 		case <-updated:
 		case <-time.After(time.Until(deadline)):
-			return false
+			return false, true
 		}
 	}
 }
 
-func (table *Table) waitUntilLoaded(deadline time.Time) bool {
+func (table *Table) waitUntilLoaded(deadline time.Time) (isLoaded, hasWaited bool) {
 	return table.waitUntil(deadline, func() bool { return table.isLoaded })
 }
 
 // waitForReading waits until the table has loaded, and then for up to statusTimeout until every responding site has been
 // read since notBefore. It returns by deadline.
-func (table *Table) waitForReading(notBefore, deadline time.Time) {
+func (table *Table) waitForReading(notBefore, deadline time.Time) (hasWaited bool) {
 	awaitsOwnWrite := time.Since(notBefore) < maxStaleness
-	if !table.waitUntilLoaded(deadline) {
-		return
+	isLoaded, hasWaited := table.waitUntilLoaded(deadline)
+	if !isLoaded {
+		return hasWaited
 	}
 	defer table.waiterCount.Add(-1)
 	if table.waiterCount.Add(1) <= table.getWaiterLimit(notBefore) || awaitsOwnWrite {
-		table.waitUntil(time.Now().Add(min(statusTimeout, time.Until(deadline))), func() bool { return !table.coverage.isAwaitingReading(notBefore) })
+		_, hasAwaitedReading := table.waitUntil(time.Now().Add(min(statusTimeout, time.Until(deadline))), func() bool { return !table.coverage.isAwaitingReading(notBefore) })
+		return hasWaited || hasAwaitedReading
 	}
+	return hasWaited
 }
 
 // getWaiterLimit keeps the lag of the table from becoming the latency of every read.

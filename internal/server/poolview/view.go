@@ -141,15 +141,14 @@ func (view *View) findUnknownPool(pool string, calledAt time.Time) (Distribution
 
 // WaitForList waits, within a timeout, until the table is current enough for a list that starts now. It returns the
 // parameter of Table.VisitPools.
-func (view *View) WaitForList(filter PoolFilter) (notBefore time.Time) {
+func (view *View) WaitForList(filter PoolFilter) (notBefore time.Time, hasWaited bool) {
 	notBefore = GetOldestCompleteTime()
 	if filter.SelectsDeleted { // The table may have no row yet of a pool that this node has deleted.
 		notBefore = view.deletedAt.GetLater(notBefore)
 	} else if len(filter.Names) == 0 || slices.ContainsFunc(filter.Names, view.isNewPool) {
 		notBefore = view.createdAt.GetLater(notBefore)
 	}
-	view.table.waitForReading(notBefore, time.Now().Add(listLoadTimeout))
-	return notBefore
+	return notBefore, view.table.waitForReading(notBefore, time.Now().Add(listLoadTimeout))
 }
 
 func (view *View) isNewPool(pool string) bool {
@@ -160,7 +159,8 @@ func (view *View) isNewPool(pool string) bool {
 // ListPools returns the selected pools.
 func (view *View) ListPools(filter PoolFilter) PoolPage {
 	var pools []PoolStatus
-	page := view.table.VisitPools(filter, view.WaitForList(filter), func(pool *Distribution) { pools = append(pools, pool.PoolStatus) })
+	notBefore, _ := view.WaitForList(filter)
+	page := view.table.VisitPools(filter, notBefore, func(pool *Distribution) { pools = append(pools, pool.PoolStatus) })
 	page.Pools = pools
 	return page
 }

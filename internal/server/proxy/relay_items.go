@@ -18,6 +18,8 @@ type streamItem struct {
 	// IsInBatch is false if the item occupies a connection by itself.
 	IsInBatch bool
 	Class     admission.Class
+	// WaitKey is the result of getWaitKey.
+	WaitKey string
 }
 
 // itemSender returns a node's response of any status, or else an error.
@@ -77,7 +79,7 @@ func (relay *relay) handleBatch(exchange *httpapi.Exchange, _ *httpapi.Route, up
 
 // makeItem encodes request in buffer.
 func makeItem(buffer []byte, request *protocol.Request, isInBatch bool) streamItem {
-	return streamItem{httpapi.GetOperationName(request.Operation), request.ID, httpapi.AppendStreamCall(buffer, request), isInBatch, request.Operation.GetClass()}
+	return streamItem{httpapi.GetOperationName(request.Operation), request.ID, httpapi.AppendStreamCall(buffer, request), isInBatch, request.Operation.GetClass(), getWaitKey(request)}
 }
 
 // waitForResult returns a node's response, or else a problem of the relay's own.

@@ -32,7 +32,7 @@ func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Rout
 		defer context.AfterFunc(relay.lifetime, cancel)()
 		defer watchCaller(exchange.GetSocket(), cancel)()
 	}
-	header := http.Header{}
+	header := http.Header{httpapi.HeartbeatHeader: {"true"}}
 	for _, name := range []string{"Accept", "Accept-Encoding", "If-None-Match", "Idempotency-Key"} {
 		if value := exchange.GetRequestCtx().Request.Header.Peek(name); len(value) > 0 {
 			header.Set(name, string(value))
@@ -67,8 +67,8 @@ func (relay *relay) copyResponse(exchange *httpapi.Exchange, response *http.Resp
 		}
 		exchange.GetRequestCtx().Response.SetBodyRaw(body)
 	} else {
-		timeout := relayTimeout
-		if response.Header.Get("Content-Type") == httpapi.ContentTypeJSONLines {
+		timeout, isExport := relayTimeout, response.Header.Get("Content-Type") == httpapi.ContentTypeJSONLines
+		if isExport {
 			timeout = relayExportTimeout
 		}
 		exchange.WriteLines(func(output []byte) ([]byte, error) {
@@ -76,7 +76,10 @@ func (relay *relay) copyResponse(exchange *httpapi.Exchange, response *http.Resp
 			defer timer.Stop()
 			output = slices.Grow(output, relayChunkSize)[:relayChunkSize]
 			count, err := response.Body.Read(output)
-			return output[:count], err
+			if output = output[:count]; isExport {
+				output = slices.DeleteFunc(output, func(value byte) bool { return value == httpapi.HeartbeatByte })
+			}
+			return output, err
 		})
 	}
 	exchange.GetRequestCtx().SetStatusCode(response.StatusCode)

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/server/rawio"
@@ -183,7 +184,7 @@ func (upstream *upstream) AdmitItem(item streamItem) (itemSender, error) {
 			return upstream.sendItemWithUnknownHome(item, limiter)
 		}
 		defer limiter.releaseSlot(site)
-		return upstream.sendItem(item, site)
+		return upstream.sendItem(item, site, limiter)
 	}, nil
 }
 
@@ -200,13 +201,18 @@ func (upstream *upstream) sendItemWithUnknownHome(item streamItem, limiter *site
 	return sendItem()
 }
 
-func (upstream *upstream) sendItem(item streamItem, site string) (httpapi.Result, error) {
+func (upstream *upstream) sendItem(item streamItem, site string, limiter *siteLimiter) (httpapi.Result, error) {
 	inProgress := upstream.proxy.metrics.callsInProgress.WithLabelValues(site)
 	inProgress.Inc()
 	defer inProgress.Dec()
 	ctx, cancel := context.WithTimeout(context.Background(), upstream.proxy.itemTimeout)
 	defer cancel()
-	response, err := upstream.client.Load().SendItem(ctx, item.GrantID, item.Line)
+	observeParking, stopWatching := limiter.watchParking(site, item.WaitKey, cancel)
+	defer stopWatching()
+	response, err := upstream.client.Load().SendItem(linestream.WithParkingObserver(ctx, observeParking), item.GrantID, item.Line)
+	if err != nil && errors.Is(ctx.Err(), context.Canceled) { // Not an overload, because the node may still decide the call.
+		response, err = client.Response{}, &client.Error{Code: client.ErrUnavailable.Code, Reason: "timeout", Detail: "too many calls for site=" + site + " wait for the same pool or copy"}
+	}
 	upstream.proxy.recordResult(item.Operation, site, err)
 	if errors.Is(err, client.ErrUnauthorized) || errors.Is(err, client.ErrForbidden) {
 		upstream.isVerified.Store(false)

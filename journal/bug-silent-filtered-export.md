@@ -1,0 +1,13 @@
+# An export with a filter failed on a healthy cluster
+
+**Found by:** a model that tested reads.
+
+**How it showed:** An export of 5 holds behind 59,000 grants in another site never succeeded through the proxy, the Go client or the command.
+
+**Cause:** The header left with the first line, after 20 s. The proxy waits 10 s for it, and the client 16 s.
+
+**Fix:** Nodes and proxies send the header at once. The proxy also asks for a heartbeat byte per round without a line, and removes it, so that its timeout measures progress. Heartbeats for every caller were rejected: a blank line breaks the released Go client.
+
+**Cost:** None measured. The body is still silent for the caller, so a balancer's read timeout and the command's `--timeout` must exceed the gap between two matches.
+
+**Test:** `TestExportRespondsBeforeItsFirstLine`.
