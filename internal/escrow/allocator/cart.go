@@ -17,6 +17,8 @@ const contentionTime = 200 * time.Millisecond
 // cart is a parked grant over several pools. It has a waiter in each of them, and takes no unit until it can take all.
 type cart struct {
 	items []cartItem
+	// waiterCount is the cart's part of maxCartWaiters. It includes the observers of a choice.
+	waiterCount int
 }
 
 type cartItem struct {
@@ -100,6 +102,11 @@ func (decider *decider) recordCartDemand(record *ledger.Record) {
 
 // parkCart returns nil if it has rejected the call.
 func (decider *decider) parkCart(slotOwner *pool, current *call, items []cartItem) (parked *call) {
+	isAdmitted := current.isRestarted && current.choice != nil // A choice restarts for each option that it excludes.
+	if !isAdmitted && !decider.calls.slots.cartWaiters.admitsCall(decider.now.Monotonic, slotOwner) {
+		decider.calls.rejectCall(slotOwner, current)
+		return nil
+	}
 	if parked = decider.calls.parkCall(slotOwner, current); parked == nil {
 		return nil
 	}

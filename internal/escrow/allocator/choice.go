@@ -46,7 +46,9 @@ func (waiter *waiter) isObserver() bool { return waiter.itemIndex == observerInd
 func (waiter *waiter) requestBound(now time.Duration, pool *pool, need *proof.Need) {
 	if units := waiter.getUnits(); units > pool.getSpareUnits() && !pool.proof.ProvesSoldOut(now, waiter.arrivedAt, units) {
 		need.AddRequest(units, waiter.arrivedAt, false)
-		need.RequestsEstimate = need.RequestsEstimate || now-waiter.arrivedAt >= timing.ChoiceWaitTime
+		if now-waiter.arrivedAt >= timing.ChoiceWaitTime { // An observer makes no demand, so no recall would make the members report their counts.
+			need.RequestsEstimate, need.RequestsCounts = true, true
+		}
 	}
 }
 
@@ -86,7 +88,7 @@ func (decider *decider) listOptions(current *call, isNew bool) (options []option
 			if units := pool.proof.GetBound(now, current.arrivedAt); units < state.bounds[index].units && (!isNew || len(pool.decrements) == 0) {
 				state.bounds[index] = bound{units, pool.name}
 			}
-			if estimate := pool.proof.GetEstimate(now); estimate.IsComplete && estimate.HasUnreachable {
+			if estimate := pool.proof.GetEstimate(now); estimate.IsComplete && estimate.HasUnreachable && estimate.ValidAt >= current.arrivedAt {
 				next.reachableUnits = min(next.reachableUnits, estimate.FreeUnits)
 			}
 		}
@@ -194,11 +196,13 @@ func (decider *decider) parkChoice(current *call, options []option, selectedInde
 
 // hasBetterOption reviews a parked choice once per tick.
 func (decider *decider) hasBetterOption(parked *call) bool {
-	state, now := parked.choice, decider.now.Monotonic
-	if now < state.nextReviewAt {
-		return false
-	}
-	state.nextReviewAt = retry.GetNextTick(now)
+	return decider.now.Monotonic >= parked.choice.nextReviewAt && decider.reviewChoice(parked)
+}
+
+// reviewChoice reports whether a parked choice must restart.
+func (decider *decider) reviewChoice(parked *call) bool {
+	state := parked.choice
+	state.nextReviewAt = retry.GetNextTick(decider.now.Monotonic)
 	options, _ := decider.listOptions(parked, false)
 	index, units := decider.selectOption(parked, options)
 	return index < 0 || state.selected != protocol.Item{Pool: options[index].lineage[0].name, Quantity: units}

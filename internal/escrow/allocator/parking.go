@@ -38,10 +38,15 @@ type parkingSlots struct {
 	calls, expiries, handoffs *quota.Table[*pool]
 	// overflow only counts: see moveToOverflow.
 	overflow *quota.Table[*pool]
+	// cartWaiters applies in addition to calls.
+	cartWaiters cartLimit
 }
 
 func newParkingSlots() parkingSlots {
-	return parkingSlots{quota.NewTable[*pool](maxParkedCalls), quota.NewTable[*pool](maxParkedExpiries), quota.NewTable[*pool](maxParkedHandoffs), quota.NewTable[*pool](0)}
+	return parkingSlots{
+		calls: quota.NewTable[*pool](maxParkedCalls), expiries: quota.NewTable[*pool](maxParkedExpiries), handoffs: quota.NewTable[*pool](maxParkedHandoffs),
+		overflow: quota.NewTable[*pool](0), cartWaiters: cartLimit{Table: quota.NewTable[*pool](maxCartWaiters)},
+	}
 }
 
 func (slots *parkingSlots) selectTable(current *call) *quota.Table[*pool] {
@@ -99,6 +104,10 @@ func (calls *callTable) holdsExcessSlot(pool *pool, parked *call) bool {
 func (calls *callTable) unparkCall(parked *call) {
 	parked.isParked = false
 	delete(calls.parkedByID, parked.request.ID)
+	if parked.cart != nil {
+		calls.slots.cartWaiters.ReleaseSlots(parked.slotOwner, parked.cart.waiterCount)
+		parked.cart.waiterCount = 0
+	}
 	calls.releaseSlot(parked)
 	calls.pools.touchCart(parked.cart)
 	for _, blocked := range parked.blockedCalls {

@@ -48,6 +48,10 @@ func (decider *decider) addWaiter(pool *pool, parked *call, itemIndex int) *wait
 	case parked.deletedAccount == nil:
 		added.units = parked.getUnits()
 	}
+	if parked.cart != nil {
+		parked.cart.waiterCount++
+		decider.calls.slots.cartWaiters.TakeSlot(parked.slotOwner)
+	}
 	pool.waiters = append(pool.waiters, added)
 	decider.watchClosing(pool)
 	return added
@@ -88,6 +92,7 @@ func (decider *decider) reviewWaiters(pool *pool) (needs waiterNeeds) {
 			waiter.requestBound(now, pool, &needs.proof)
 			return false
 		}
+		decider.calls.slots.cartWaiters.observeWaiter(now, waiter)
 		units, age := waiter.getUnits(), now-waiter.arrivedAt
 		isShort := waiter.cart == nil || units > pool.getAvailableUnits(waiter) // A cart also waits in the pools that cover it.
 		isTimedOut := age >= timing.ShardCallTimeout
@@ -106,7 +111,11 @@ func (decider *decider) reviewWaiters(pool *pool) (needs waiterNeeds) {
 				decider.setObtainable(waiter, false)
 			}
 		case isShort && exceedsReachableUnits(now, estimate, waiter):
-			decider.calls.failForPool(waiter.call, pool, protocol.CodeRightsUnreachable)
+			if waiter.choice != nil && !isTimedOut && decider.reviewChoice(waiter.call) { // The last review may precede this estimate.
+				decider.restartChoice(waiter.call)
+			} else {
+				decider.calls.failForPool(waiter.call, pool, protocol.CodeRightsUnreachable)
+			}
 		case isTimedOut:
 			decider.timeOutWaiter(pool, waiter)
 		default:

@@ -1,0 +1,13 @@
+# A large request was refused while its units moved
+
+**Found by:** a model that checked records of requests.
+
+**How it showed:** While one site was down, a request for all 2,000 units of the other two got `503 rights_unreachable` soon after a transfer between them.
+
+**Cause:** A sender counts transferred units until the acknowledgement. The receiver reported them only at the next renewal of its lease, so meanwhile the estimate lacked them, for longer than a shortage takes to be trusted.
+
+**Fix:** A broker pushes a report to the other sites when a credit raises its free units. It leaves before the acknowledgement, which waits for a commit. Requiring a new report for every refusal was rejected: each request on an exhausted side would wait for a renewal. A lost push is repaired only by the renewal, and a broker of the earlier release sends none.
+
+**Cost:** One more lease grant per credit and subscribed site.
+
+**Test:** `TestLargeRequestGetsUnitsThatHaveJustMoved`.

@@ -1,0 +1,13 @@
+# Waiting choices kept shards overloaded
+
+**Found by:** a model that tested overload.
+
+**How it showed:** After a burst of 2 s at four times 6,000 `any_of` holds a second, 13% of the requests were decided for as long as the normal load lasted.
+
+**Cause:** Each advance of a pool visits its waiters, and each tick reviews every waiting choice. Admission ignores waiting calls, and a leader allowed 65,536. The reviews took the event loop, no proof completed, and so every call waited for its whole timeout.
+
+**Fix:** A leader bounds the waiters of carts, choices and grants under a parent, counted once per pool, at 16,384. While one has waited 750 ms, and for 1 s more, the pools share 2,048 equally. The first attempt had only the fixed limit, and 27% were decided: the queue that a node sustains depends on its CPU. In the simulator, whose CPU is free, the same burst caused no overload.
+
+**Cost:** The excess gets `503 overloaded`. One pool can have about 900 waiting choices of eight rows under a parent at one shard, or 4,096 grants under a parent.
+
+**Test:** `TestWaitingCallsOverSeveralPoolsAreBounded` and `TestStarvingCartLowersTheLimitOfEachPool`. They check the limits. The recovery itself was seen only on real processes.
