@@ -41,7 +41,11 @@ the longest wait 764. The test then bounded those two, by 300 ms and 1 s.
 
 A larger sample showed that a seed's p95 also exceeds 300 ms: in 7 of 400 seeds before the queries for a sale, and in 12 of 1,501 after them. Unrelated changes moved seed 1 into that tail, where
 calls wait 400 ms for a section's last units while later sections have many. Two attempts to leave such a section after `ChoiceWaitTime` made no clear difference: 7 and 19 of 1,501.
-The bound of 1 s stays for each seed. `TestChoicesKeepTheirMeanP95Wait` bounds the mean p95 of 16 seeds by 250 ms; it is 217 over 1,501. By that sample, it detects a growth of all waits by 35 ms about half the time, and the bound for each of four seeds did so a quarter of the time.
+The bound of 1 s stays for each seed. The first replacement bounded only the mean p95 of 16 seeds, by 250 ms. A model that reviewed it found it looser: it missed a growth in a minority of seeds, and ran only with the long tests.
+
+That review ran seeds 0 to 399 on both builds. The mean p95 was 224 ms on `121a5fa5` and 214 after the changes, each with a standard error of 2, and 7 and 2 seeds exceeded 300 ms.
+`TestChoicesBoundTheirP95Wait` keeps the mean's bound, and allows one of 32 seeds above 300 ms and none above 450. If 1% of seeds or more exceed 300 ms, it fails more often than the bound for each of four seeds did:
+4.1% against 3.9% at that rate, and 48% against 19% at 5%. The short run bounds seed 0 by 300 ms, as before.
 
 ## The cost to plain grants
 

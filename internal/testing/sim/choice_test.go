@@ -91,16 +91,27 @@ func TestChoicesSellEverySeat(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) { sellEverySeatByChoices(t, seed) })
 }
 
-// One seed's p95 exceeds two round trips in about one of a hundred, so the bound is on the mean: see journal/orders.md.
-func TestChoicesKeepTheirMeanP95Wait(t *testing.T) {
-	longtest.SkipByDefault(t)
+// A seed's p95 exceeds two round trips in about 1% of seeds. From that rate up, one outlier in 32 seeds is a stricter
+// limit than none in 4: see journal/orders.md.
+func TestChoicesBoundTheirP95Wait(t *testing.T) {
 	t.Parallel()
-	const seedCount, maxMeanWait = 16, 250 * time.Millisecond
+	const fullSeedCount, maxWait, maxOutlierWait, maxMeanWait = 32, 300 * time.Millisecond, 450 * time.Millisecond, 250 * time.Millisecond
+	seedCount := longtest.SelectSweep(uint64(1), fullSeedCount)
 	var waitSum time.Duration
-	for seed := range uint64(seedCount) {
-		waitSum += sellEverySeatByChoices(t, seed)
+	var outlierSeeds []uint64
+	for seed := range seedCount {
+		wait := sellEverySeatByChoices(t, seed)
+		if waitSum += wait; wait > maxWait {
+			outlierSeeds = append(outlierSeeds, seed)
+		}
+		if wait > maxOutlierWait {
+			t.Errorf("seed=%d has a p95 of wait=%v, expected at most %v", seed, wait, maxOutlierWait)
+		}
 	}
-	if meanWait := waitSum / seedCount; meanWait > maxMeanWait {
+	if maxOutlierCount := int(seedCount / fullSeedCount); len(outlierSeeds) > maxOutlierCount {
+		t.Errorf("the p95 exceeds maxWait=%v in outlierSeeds=%v of seedCount=%d, expected at most %d seeds", maxWait, outlierSeeds, seedCount, maxOutlierCount)
+	}
+	if meanWait := waitSum / fullSeedCount; seedCount == fullSeedCount && meanWait > maxMeanWait {
 		t.Errorf("the p95 has meanWait=%v over seedCount=%d, expected at most %v", meanWait, seedCount, maxMeanWait)
 	}
 }
