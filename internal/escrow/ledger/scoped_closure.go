@@ -42,15 +42,25 @@ func (ledger *Ledger) putRefusalMarker(id string, marker refusalMarker) {
 
 func (marker *refusalMarker) isClosedFor(request *protocol.Request) bool {
 	return marker.isClosed || request.Operation == protocol.OperationGrant && slices.ContainsFunc(marker.closedScopes, func(scope protocol.GrantScope) bool {
-		return scope.HasGrant(&protocol.Grant{Pool: request.Pool, Cart: request.Cart, Channel: request.Channel})
+		return mayGrantInScope(request, scope)
 	})
+}
+
+// mayGrantInScope reports whether request can result in a grant within scope. That of a choice has only one of its pools.
+func mayGrantInScope(request *protocol.Request, scope protocol.GrantScope) bool {
+	if request.IsChoice() {
+		return slices.ContainsFunc(request.Cart.Items, func(item protocol.Item) bool {
+			return scope.HasGrant(&protocol.Grant{Pool: item.Pool, Channel: request.Channel})
+		})
+	}
+	return scope.HasGrant(&protocol.Grant{Pool: request.Pool, Cart: request.Cart, Channel: request.Channel})
 }
 
 // ResolveScopedID returns the id under which request must run, or "" for request.ID, whose record is record. A write to an
 // unused id saves the closure for request.Scope.
 func (ledger *Ledger) ResolveScopedID(request *protocol.Request, record *Record) (scopedID string, err error) {
 	isUnused, isWrite := record.Outcome == 0, isWriteToGrant(request)
-	if !isUnused && record.Outcome != protocol.OutcomeCancelled || !isWrite && request.Operation != protocol.OperationGetGrant {
+	if !isUnused && record.Outcome != protocol.OutcomeCancelled && !record.IsAdjustment || !isWrite && request.Operation != protocol.OperationGetGrant {
 		return "", nil
 	}
 	marker, _, err := ledger.getRefusalMarker(request.ID)
@@ -66,7 +76,7 @@ func (ledger *Ledger) ResolveScopedID(request *protocol.Request, record *Record)
 	if scoped.ID = GetRefusalMarkerKey(request.ID) + "\x00#" + strconv.Itoa(index); isUnused {
 		return scoped.ID, nil
 	}
-	// The id has since been cancelled for every scope. Only the results from before that are under the scoped id.
+	// The id has since been cancelled for every scope, or used by an adjustment. Only the results from before that are under the scoped id.
 	_, hasResult, err := ledger.GetRecord(scoped.ID)
 	if err == nil && !hasResult {
 		var refusal Result

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// cancelUnusedID cancels a new id within the scope of showPool, and returns that request.
+func (scenario *scenario) cancelUnusedID() protocol.Request {
+	request := protocol.Request{Operation: protocol.OperationCancel, ID: scenario.MakeID(0), Scope: &protocol.GrantScope{PoolPrefix: showPool, SharesIDs: true}}
+	scenario.expectCode(protocol.CodeOK, 0, request)
+	return request
+}
+
+func (scenario *scenario) expectCancelReplay(request protocol.Request) {
+	scenario.t.Helper()
+	call := scenario.expectCode(protocol.CodeOK, 0, request)
+	scenario.require(call.Response.Replayed && call.Response.Grant.Outcome == protocol.OutcomeCancelled, "%v has grant=%+v, expected the replay of the cancel", call, call.Response.Grant)
+}
+
+func TestScopedCancelClosesIDForChoiceWithOptionInScope(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 10)
+	scenario.createPoolAt(0, "foreign", 10)
+	cancel := scenario.cancelUnusedID()
+	scenario.expectCode(protocol.CodeCancelled, 0, makeChoice(cancel.ID, 1, 1, showPool, "foreign"))
+	scenario.expectCancelReplay(cancel)
+	scenario.expectChosen("foreign", 1, makeChoice(scenario.cancelUnusedID().ID, 1, 1, "foreign", "absent"))
+}
+
+func TestScopedCancelIsReplayedAfterAdjustmentWithItsID(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 10)
+	for _, delta := range []int64{1, -1} {
+		cancel := scenario.cancelUnusedID()
+		scenario.expectCode(protocol.CodeOK, 0, makeAdjustment(cancel.ID, delta))
+		scenario.expectCancelReplay(cancel)
+	}
+}
