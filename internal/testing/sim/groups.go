@@ -105,6 +105,7 @@ func (node *node) observeReplica(replicas *shard.ReplicaManager, id topology.Sha
 	if record.recoveredStartCount != node.startCount && len(node.process.diskJobs) == 0 {
 		if status, _ := node.findReplica(id); status.Role != shard.RoleRecovering {
 			record.hasRecovered, record.bootCount, record.recoveredStartCount = true, node.bootCount, node.startCount
+			node.recoveredShards[id] = true
 		}
 	}
 	// A restart may lower the applied index, since the commit index lags on disk.

@@ -131,8 +131,8 @@ func (simulator *Simulator) listRemoteWitnesses(id topology.ShardID) (witnesses 
 
 // canConfirmDisks reports whether voters without proof can reach enough nodes that have been in contact with their
 // shard: half of the other sites in full, or all of their nodes but one. In a cluster of one site, it takes most of
-// the nodes that are not voters, or all of them, unless those that had contact have lost their disks or been drained.
-// Sites that were added after the shard do not count.
+// the nodes that are not voters, or all of them, unless those that had contact have lost their disks, have outdated records
+// or have been drained. Sites that were added after the shard do not count.
 func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 	sites := simulator.cluster.LimitToMapVersion(simulator.cluster.GetShardMapVersion(id)).Sites
 	return !slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
@@ -145,8 +145,9 @@ func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 		}
 		if len(sites) == 1 {
 			confirmingCount, areAllAvailable := simulator.countNodes(others, canConfirm), simulator.countNodes(others, (*node).isAvailable) == len(others)
-			mayHaveLostRecord := simulator.countNodes(others, func(node *node) bool { return node.hasReplacedDisk || node.isCorrupted }) > 0 ||
-				len(simulator.listUndrainedNodes(0)) < len(simulator.ListSiteNodes(0))
+			mayHaveLostRecord := simulator.countNodes(others, func(node *node) bool {
+				return node.hasReplacedDisk || node.isCorrupted || slices.Contains(node.outdatedShards, id)
+			}) > 0 || len(simulator.listUndrainedNodes(0)) < len(simulator.ListSiteNodes(0))
 			return len(others) > 0 && 2*confirmingCount <= len(others) && (!areAllAvailable || confirmingCount == 0 && mayHaveLostRecord) ||
 				simulator.needsStoppedWitness(id, voters, canConfirm)
 		}
