@@ -222,6 +222,8 @@ type Import struct {
 	HasMoreCalls   bool
 	// AssumesSold, without an ID, keeps off sale all units that the shard's present grants return from now on.
 	AssumesSold bool
+	// LostEventPools, without an ID, are deleted pools of which the shard's feed may lack events. Each gets a purged event.
+	LostEventPools []string
 }
 
 // ImportProbe is what a shard knows about the uses of an id. A use ends with the deletion of all its pools.

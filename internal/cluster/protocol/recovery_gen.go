@@ -43,8 +43,8 @@ func (z HoldAction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
 	for za0001 := range z.Calls {
@@ -78,6 +78,10 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.FirstCallIndex)
 	o = msgp.AppendBool(o, z.HasMoreCalls)
 	o = msgp.AppendBool(o, z.AssumesSold)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LostEventPools)))
+	for za0006 := range z.LostEventPools {
+		o = msgp.AppendString(o, z.LostEventPools[za0006])
+	}
 	return
 }
 
@@ -291,6 +295,31 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostEventPools")
+			return
+		}
+		if zb0008 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.LostEventPools) >= int(zb0008) {
+			z.LostEventPools = (z.LostEventPools)[:zb0008]
+		} else {
+			z.LostEventPools = make([]string, zb0008)
+		}
+		for za0006 := range z.LostEventPools {
+			z.LostEventPools[za0006], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostEventPools", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -324,7 +353,10 @@ func (z *Import) Msgsize() (s int) {
 	for za0005 := range z.PossibleChannels {
 		s += msgp.StringPrefixSize + len(z.PossibleChannels[za0005])
 	}
-	s += msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0006 := range z.LostEventPools {
+		s += msgp.StringPrefixSize + len(z.LostEventPools[za0006])
+	}
 	return
 }
 

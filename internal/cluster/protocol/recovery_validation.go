@@ -23,7 +23,7 @@ func (request *RecoveryRequest) validate() (err error) {
 }
 
 func (imported *Import) validate() error {
-	err := requirePoolNames(imported.DeletedPools...)
+	err := requirePoolNames(slices.Concat(imported.DeletedPools, imported.LostEventPools)...)
 	for _, lineage := range imported.Lineages {
 		err = cmp.Or(err, validateLineage(lineage))
 	}

@@ -59,7 +59,8 @@ func (c *EventCollector) AddRecord(stored recordlog.Record) bool {
 		var grant Record
 		c.err = decodeEventContent(&event, &grant, stored.Key, &header, body)
 		for name, units := range header.rangePools() {
-			if pool := c.freed.findPool(name); (units != 0 || event.Type.IsLifecycle()) && !pool.isFreed || event.Type == protocol.EventPurged && pool.isFreed {
+			pool := c.freed.findPool(name)
+			if (units != 0 || event.Type.IsLifecycle()) && !pool.isFreed || event.Type == protocol.EventPurged && (pool.isFreed || stored.Key[0] == lostEventsRecordPrefix[0]) {
 				if event.Pool, event.Quantity = pool.name, units; grant.IsCart() {
 					event.PoolSuffixLength = grant.getPoolSuffixLength(pool.name)
 				}

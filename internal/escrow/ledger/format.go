@@ -73,6 +73,7 @@ const (
 // Only an import writes these records. A build that does not know them ignores them.
 const (
 	assumedSaleRecordKey      = "\x18" // AssumedSaleRecord
+	lostEventsRecordPrefix    = "\x17" // + the name of a deleted pool: no body, only a purged event that every reader gets
 	importedLimitRecordPrefix = "\x19" // + pool name, if its first LimitRecord had only the created limit: no value
 	reuseRecordPrefix         = "\x1e" // + id: the pools of the record that the import has replaced, separated by "\x00"
 	channelRecordPrefix       = "\x1f" // + grant id: the channels that a token may have added to its request, separated by "\x00"

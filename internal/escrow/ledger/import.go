@@ -72,6 +72,8 @@ type importer struct {
 	earlierPools []string
 	// firstExchangeLine is that of the first saved amendment with a live pool, if a compaction may have dropped the results of earlier calls.
 	firstExchangeLine int
+	// hasScopedClosure says that another scope had closed the id before its grant.
+	hasScopedClosure bool
 	// callIndex is that of the call that an error concerns.
 	callIndex int
 }
@@ -83,7 +85,7 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 		Ledger: ledger, placement: placement, id: imported.ID, imported: imported,
 		pendingRemovals: map[string][]int64{}, isApplied: make([]bool, len(imported.Calls)), reportedQuantities: findReportedQuantities(imported.Calls),
 	}
-	steps := []func() error{current.loadRecord, current.applyDecisions, current.applyEdits, current.verifyResponses, current.markReuse, current.saveAssumedSale}
+	steps := []func() error{current.loadRecord, current.applyDecisions, current.applyEdits, current.verifyResponses, current.markReuse, current.saveAssumedSale, current.saveLostEventMarkers}
 	if imported.IsProbe {
 		steps = []func() error{current.probeUses}
 	}
@@ -109,10 +111,8 @@ func (current *importer) applyDecisions() (err error) {
 // applyEdits applies the calls that follow the decision.
 func (current *importer) applyEdits() (err error) {
 	if current.record.Outcome == protocol.OutcomeGranted && !current.record.IsAdjustment {
-		for index := range current.imported.Calls { // Such a response was for a scoped id, and never for this grant.
-			if response := current.imported.Calls[index].Response; response != nil && response.Grant.Outcome == protocol.OutcomeCancelled {
-				current.isApplied[index] = true
-			}
+		if err = current.skipCallsOnClosedID(); err != nil {
+			return err
 		}
 		if err = current.applyLostCalls(); err != nil {
 			return err
@@ -154,21 +154,25 @@ func makeConflictResult(err error, callIndex int) (protocol.ImportResult, error)
 }
 
 // selectNextCall returns first, unless that releases all that remains and has reported fewer units than the record has.
-// A release without a response then preceded it, and would find too few units afterwards.
+// A release or a cancel without a response then preceded it, and would find too few units afterwards.
 func (current *importer) selectNextCall(calls []protocol.ImportedCall, isApplied []bool, first int) int {
 	call := &calls[first]
 	if call.Request.Operation != protocol.OperationRelease || call.Request.Quantity != 0 || call.Response == nil || call.IsUncertain() {
 		return first
 	}
 	pool, remaining, _ := current.record.SelectReleasedItem(&call.Request)
+	next := first
 	for index := first + 1; index < len(calls) && remaining > call.Response.Released; index++ {
 		request := &calls[index].Request
-		if !isApplied[index] && calls[index].IsUncertain() && request.Operation == protocol.OperationRelease &&
-			(pool == "" || request.Pool == pool) && cmp.Or(request.Quantity, remaining) <= remaining-call.Response.Released {
+		switch {
+		case isApplied[index] || !calls[index].IsUncertain():
+		case request.Operation == protocol.OperationRelease && (pool == "" || request.Pool == pool) && cmp.Or(request.Quantity, remaining) <= remaining-call.Response.Released:
 			return index
+		case request.Operation == protocol.OperationCancel && call.Response.Released == 0 && !current.result.HasUnknownExpiry:
+			next = index
 		}
 	}
-	return first
+	return next
 }
 
 // isOptionalRelease reports whether call is a release, a cancel or an amendment that is not known to have returned a unit.
@@ -501,8 +505,15 @@ func (current *importer) importRelease(call *protocol.ImportedCall) (isAdded boo
 		release.Released, release.Remaining = call.Response.Released, call.Response.Grant.Remaining
 	}
 	isRefilled := itemPool != "" && len(record.getOrder().AddedUnits) > 0 // An amendment may have added the item's units later.
-	if release.Released == 0 && remaining > 0 && record.State == protocol.StateHeld && !isRefilled {
-		current.returnAllUnits(protocol.OperationExpire)
+	if release.Released == 0 && remaining > 0 {
+		if current.hasScopedClosure && !current.isHoldOverdue() { // A cancelled id gives that response too.
+			return false, nil
+		}
+		// If the hold cannot have expired, a release that the file lacks has emptied only this item.
+		mayHaveExpired := itemPool == "" || current.isHoldOverdue() || current.result.HasUnknownExpiry
+		if record.State == protocol.StateHeld && !isRefilled && mayHaveExpired {
+			current.returnAllUnits(protocol.OperationExpire)
+		}
 	}
 	if isRefilled && request.Quantity == 0 {
 		if call.Response == nil {

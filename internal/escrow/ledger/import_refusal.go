@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/escrowd/escrowd/internal/cluster/protocol"
+import (
+	"cmp"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
 
 // The imports that keep an id from being used, and move no units.
 
@@ -18,6 +22,31 @@ func (current *importer) importClosure(call *protocol.ImportedCall) (isAdded boo
 		current.PutRecord(current.id, &current.record)
 		return true, nil
 	}
+}
+
+// skipCallsOnClosedID keeps from a granted record the calls that another scope may have made while the id was closed for it.
+func (current *importer) skipCallsOnClosedID() error {
+	marker, _, err := current.getRefusalMarker(current.id)
+	current.hasScopedClosure = len(marker.closedScopes) > 0
+	calls, closureLine, grantLine := current.imported.Calls, 0, 0
+	for index := range calls {
+		switch call := &calls[index]; {
+		case call.Response != nil && call.Response.Grant.Outcome == protocol.OutcomeCancelled:
+			current.isApplied[index], current.hasScopedClosure, closureLine = true, true, max(closureLine, call.LineNumber)
+		case call.IsClosure():
+			closureLine = max(closureLine, call.LineNumber)
+		case call.IsDecision() && call.IsSuccess():
+			grantLine = min(cmp.Or(grantLine, call.LineNumber), call.LineNumber)
+		}
+	}
+	endLine := cmp.Or(grantLine, closureLine)
+	if !current.hasScopedClosure {
+		endLine = min(endLine, closureLine)
+	}
+	for index := range calls {
+		current.isApplied[index] = current.isApplied[index] || calls[index].IsUncertain() && calls[index].LineNumber < endLine
+	}
+	return err
 }
 
 // importBareMint restores the claim of a raise whose parameters are unknown. A repeat of the raise then finds the mint, and

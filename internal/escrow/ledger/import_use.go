@@ -61,6 +61,21 @@ func (current *importer) markReuse() error {
 	return nil
 }
 
+// saveLostEventMarkers skips a pool whose purge is inherited, because no event at this shard has followed that.
+func (current *importer) saveLostEventMarkers() error {
+	for _, pool := range current.imported.LostEventPools {
+		purge, _, hasPurge, purgeErr := current.readRecord(purgeRecordPrefix + pool)
+		_, hasMarker, err := current.getRecordBody(lostEventsRecordPrefix + pool)
+		if err = cmp.Or(purgeErr, err); err != nil {
+			return err
+		}
+		if !hasMarker && (!hasPurge || purge.timeMillis >= current.identity.StartedAtMillis) {
+			current.putDependentRecord(lostEventsRecordPrefix+pool, &Record{Pool: pool}, change{eventType: protocol.EventPurged}, nil)
+		}
+	}
+	return nil
+}
+
 // GetCompactedPurgeTime returns the Unix time of an inherited purge of pool whose event retention has ended, or else 0.
 func (ledger *Ledger) GetCompactedPurgeTime(pool string, retention time.Duration) (timeMillis int64, err error) {
 	header, _, _, err := ledger.readRecord(purgeRecordPrefix + pool)

@@ -2,6 +2,7 @@ package disaster
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -47,4 +48,35 @@ func (s *settlement) locateCompactedDeletions() {
 func (deletions *shardDeletions) mayHaveCompactedBetween(firstLine, lastLine int) bool {
 	index, _ := slices.BinarySearch(deletions.lineNumbers, firstLine)
 	return deletions.hasUnlistedPool || index < len(deletions.lineNumbers) && deletions.lineNumbers[index] < lastLine
+}
+
+// findLostEventPools collects the deleted pools of each id with an acknowledged write. No import restores their events.
+func (s *settlement) findLostEventPools(groups []*callGroup) {
+	s.lostEventPools = map[topology.ShardID]map[string]bool{}
+	for _, shard := range s.frozenShards {
+		s.lostEventPools[shard] = map[string]bool{}
+	}
+	for _, group := range groups {
+		for _, call := range group.calls {
+			if !group.isFrozen || !call.IsSuccess() {
+				continue
+			}
+			named := listPoolNames(slices.Concat(call.Request.ListItems(), call.ListReportedItems()))
+			for _, pool := range slices.Concat(group.probe.Pools, s.addAncestors(named)) {
+				if s.getPool(pool).IsDeleted {
+					s.lostEventPools[group.home][pool] = true
+				}
+			}
+		}
+	}
+}
+
+// listLostEventImports returns imports that must follow the tombstones, so that no event of their pools comes later.
+func (s *settlement) listLostEventImports() (imports []*plannedImport) {
+	for _, shard := range s.frozenShards {
+		for _, pool := range slices.Sorted(maps.Keys(s.lostEventPools[shard])) {
+			imports = append(imports, &plannedImport{Import: protocol.Import{LostEventPools: []string{pool}}, shard: shard})
+		}
+	}
+	return imports
 }

@@ -189,6 +189,7 @@ func (s *settlement) planCalls(calls []RecordedCall) (imports []*plannedImport, 
 		if len(calls) == 0 || !group.isFrozen && !s.needsMint(calls[0]) {
 			continue
 		}
+		s.inferChoice(calls)
 		if err := s.checkPoolsKnown(calls); err != nil {
 			return nil, err
 		}

@@ -60,7 +60,9 @@ type settlement struct {
 	startedAtMillis int64
 	// hasPendingWrite holds the ids whose confirm or extension got no response.
 	hasPendingWrite map[string]bool
-	result          SettleResult
+	// lostEventPools is the set of protocol.Import.LostEventPools of each frozen shard.
+	lostEventPools map[topology.ShardID]map[string]bool
+	result         SettleResult
 }
 
 func (s *settlement) isFrozen(shard topology.ShardID) bool {
@@ -88,7 +90,7 @@ func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 		func() error { return s.commitImports(imports) },
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepSeal, nil)) },
 		s.pollShards, s.checkDeficits, s.settlePools, s.checkMapVersion,
-		func() error { return s.sendImports(listRestarts(imports), false) },
+		func() error { return s.sendImports(append(s.listLostEventImports(), listRestarts(imports)...), false) },
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepActivate, nil)) },
 	} {
 		if err := runStep(); err != nil {

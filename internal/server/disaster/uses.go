@@ -80,6 +80,7 @@ func (s *settlement) selectLastUses(groups []*callGroup) error {
 		if err := s.probeIDs(groups); err != nil {
 			return err
 		}
+		s.findLostEventPools(groups)
 	}
 	var errs []error
 	for _, group := range groups {

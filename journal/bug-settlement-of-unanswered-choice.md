@@ -1,0 +1,24 @@
+# A settlement refused an unanswered choice that had been released
+
+The simulator found it, in the `order-loss` variant. A model that reviewed the rewritten settlement fixed it.
+
+## Symptom
+
+A grant with `any_of` got no response, and its release succeeded. The settlement demanded the grant's response, which the shop never had.
+
+## Cause
+
+Only a response that lists the grant's units counted as evidence of the choice.
+
+## Fix
+
+The releases are evidence too. If they have returned every unit, each option gives the same counts, and the first known pool is taken, which need not be the lost choice.
+Otherwise they must show the pool and the whole requested quantity. A smaller quantity proves nothing: an unlisted release can have come first, and its repeat would return units again.
+
+**Still open:** any other unanswered choice that only releases prove is refused by its line. And if only a cancel or a read shows the `sold_out` of a cart of several items, its replay names no `pool`.
+The executions in which different items were short leave the same records and the same file, so any name would be a guess.
+The pool would have to be in the response to a cancel, which changes that response between releases and so breaks its replay during an upgrade.
+
+## Test
+
+`TestReleasesShowTheResultOfAnUnansweredChoice`; for the cart, `TestKnownBugSoldOutThatOnlyACancelShowsNamesNoPool`.
