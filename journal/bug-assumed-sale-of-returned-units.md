@@ -17,6 +17,7 @@ The units that such a grant returns go to new grants of the operator, in the sam
 Cost: those refunds stay off sale until the operator releases them, and each later grant's record at the shard has a few more bytes. A leader of the previous release ignores the rule.
 
 **Still open:** a lost grant or raise that is sent again is decided anew. No shard can tell it from a new one, and refusing every unknown id of the site would stop its sales for good.
+Granting the units of such raises to the operator would prevent their oversell, but would keep every later raise with an id of the application off sale.
 
 ## Test
 
