@@ -38,6 +38,10 @@ func (client *Client) dialStream(url string, timeout time.Duration) (conn *lines
 	if refusal != nil {
 		return nil, "", refusal
 	}
+	// The library rejects these responses without a call of OnStatusError: HTTP/1.0, no reason phrase, or a 101 with missing headers.
+	if _, isRejected := errors.AsType[*ws.ConnectionRejectedError](err); isRejected || errors.Is(err, ws.ErrMalformedResponse) {
+		return nil, "", errNoStream
+	}
 	if err != nil {
 		return nil, "", err
 	}
