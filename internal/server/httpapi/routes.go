@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
@@ -209,7 +210,28 @@ func (exchange *Exchange) FormatTarget(route *Route) string {
 	}
 	target := route.prefix + url.PathEscape(parameter) + route.suffix
 	if len(query) > 0 {
-		target += "?" + query.Encode()
+		target += "?" + exchange.encodeQuery(query)
 	}
 	return target
+}
+
+// encodeQuery keeps the caller's encoding of each parameter. url.Values.Encode can triple its length, beyond a node's header limit.
+func (exchange *Exchange) encodeQuery(query url.Values) string {
+	if len(exchange.query) == 0 {
+		return query.Encode()
+	}
+	isForbidden := func(character rune) bool { return character < ' ' || character == '#' || character == 0x7f }
+	receivedPairs := map[string]string{} // By canonical encoding.
+	for pair := range strings.SplitSeq(string(exchange.http.URI().QueryString()), "&") {
+		if parsed, err := url.ParseQuery(pair); err == nil && !strings.ContainsFunc(pair, isForbidden) {
+			if canonical := parsed.Encode(); len(pair) < len(cmp.Or(receivedPairs[canonical], canonical)) {
+				receivedPairs[canonical] = strings.ReplaceAll(pair, " ", "+")
+			}
+		}
+	}
+	pairs := strings.Split(query.Encode(), "&")
+	for index, canonical := range pairs {
+		pairs[index] = cmp.Or(receivedPairs[canonical], canonical)
+	}
+	return strings.Join(pairs, "&")
 }
