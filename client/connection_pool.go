@@ -16,6 +16,9 @@ const (
 	maxHTTPConnections      = 96
 	maxIdleEventConnections = 256
 	httpIdleTimeout         = 50 * time.Second
+	// exportReceiveBufferSize keeps a slow reader's progress visible to the node. The kernel would grow the buffer to
+	// megabytes, and reopen the TCP window only in steps that outlast the node's write timeout.
+	exportReceiveBufferSize = 32 << 10
 )
 
 // ConnectionPool holds a replaceable TLS configuration, and the connections of the calls that do not use a stream.
@@ -52,7 +55,17 @@ func newTransportSet(config *tls.Config) *transportSet {
 	}
 	events := transport.Clone()
 	events.MaxConnsPerHost, events.MaxIdleConnsPerHost = 0, maxIdleEventConnections
-	return &transportSet{tlsConfig: config, calls: transport, events: events, exports: transport.Clone(), probes: transport.Clone()}
+	exports := transport.Clone()
+	exports.DialContext = dialExportConnection
+	return &transportSet{tlsConfig: config, calls: transport, events: events, exports: exports, probes: transport.Clone()}
+}
+
+func dialExportConnection(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: nodeConnectionTimeout}).DialContext(ctx, network, address)
+	if socket, isTCP := conn.(*net.TCPConn); isTCP {
+		_ = socket.SetReadBuffer(exportReceiveBufferSize) // It fails only if the connection has ended.
+	}
+	return conn, err
 }
 
 func (pool *ConnectionPool) sendRequest(request *http.Request) (*http.Response, error) {

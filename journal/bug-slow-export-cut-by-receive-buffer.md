@@ -1,0 +1,16 @@
+# A slowly read export was cut behind nginx and the proxy
+
+**Found by** a model that tested the clients.
+
+**Symptom.** Readers of 1,500 bytes a second lost their exports after 2 minutes behind nginx or `escrowd proxy`, and not at a node.
+
+**Cause.** The intermediary's receive buffer grows to megabytes, and the kernel reopens its TCP window only in large steps. The node therefore saw no progress.
+
+**Fix.** The export connections of the Go client, and so of the proxy, have a fixed receive buffer, as have those of the shipped HAProxy to its nodes. nginx 1.22 has no such setting, so it now reads an export at full speed into a temporary file.
+A longer timeout at the node was rejected on paper: it would have to cover a buffer of 32 MB, and a reader that has stopped would keep its export for hours.
+
+**Cost.** An export moves at most 64 KiB per round trip between the client and its node. nginx needs up to 1 GiB of temporary space per slow export.
+
+**Still open.** nginx's TCP passthrough, and the part of an export beyond 1 GiB, keep the large buffer.
+
+**Tests.** `TestExportConnectionHasFixedReceiveBuffer`, `TestNginxDrainsExportAndReportsItsTruncation`. On real processes, all 32 slow readers got their 150,000 lines.
