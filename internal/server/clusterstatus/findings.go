@@ -10,6 +10,8 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
+const replacementAdvice = "a lost disk needs an empty data directory, and a lost machine `escrowd node replace NODE HOST`"
+
 type findingList []api.Finding
 
 // addFinding merges findings that have the same problem and action, and ignores one that has none.
@@ -32,7 +34,7 @@ func describeNode(node api.Node, report *protocol.NodeReport) (api.NodeStatus, a
 			api.Finding{Problem: "unreachable", Action: "Start or reconnect them.", Runbook: "dead-node"}
 	case !report.IsReady:
 		return api.NodeStatus{Node: node, State: api.NodeNotReady, Version: report.Version},
-			api.Finding{Problem: "not ready", Action: "Restart no other node of their sites until they are.", Runbook: "node-that-is-not-ready"}
+			api.Finding{Problem: "not ready", Action: "Stop no running node of their sites until they are.", Runbook: "node-that-is-not-ready"}
 	}
 	return api.NodeStatus{Node: node, State: api.NodeReady, Version: report.Version}, api.Finding{}
 }
@@ -77,7 +79,7 @@ func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (
 		}
 	case len(missingVoters) > 0:
 		return api.ShardDegraded, api.Finding{
-			Problem: "degraded: a voter is unreachable", Action: "Start it, and restart no other node of its site until then.", Runbook: "dead-node",
+			Problem: "degraded: a voter is unreachable", Action: "Start each such node, and until then stop no running node of its site.", Runbook: "dead-node",
 		}
 	case len(newest.TransitionVoters) > 0 || newest.HealthyVoterCount < survey.cluster.ReplicaCount:
 		return api.ShardDegraded, api.Finding{
@@ -92,9 +94,13 @@ func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (
 func (survey *survey) diagnoseStop(id topology.ShardID) api.Finding {
 	reports := survey.shards[id]
 	hasReplica := func(matches func(replicaReport) bool) bool { return slices.ContainsFunc(reports.replicas, matches) }
+	hasLog := hasReplica(func(replica replicaReport) bool { return replica.LastIndex > 0 })
 	switch {
 	case len(reports.replicas) == 0:
-		return api.Finding{Problem: "stopped: no replica responds", Action: "Start the site's unreachable nodes on their own disks.", Runbook: "power-loss"}
+		return api.Finding{
+			Problem: "stopped: no replica responds",
+			Action:  "Start the site's unreachable nodes on their own disks. If those are lost, " + survey.formatRecovery(id), Runbook: "power-loss",
+		}
 	case hasReplica(func(replica replicaReport) bool {
 		return replica.IsHalted && strings.Contains(replica.Problem, "is damaged")
 	}):
@@ -111,7 +117,13 @@ func (survey *survey) diagnoseStop(id topology.ShardID) api.Finding {
 		}
 	case hasReplica(func(replica replicaReport) bool { return replica.IsStalled }):
 		return api.Finding{Problem: "stopped: writes do not complete", Action: "Check the voters' disks and links.", Runbook: "shard-that-commits-nothing"}
-	case len(reports.witnesses) == 0 && !hasReplica(func(replica replicaReport) bool { return replica.LastIndex > 0 }):
+	case !hasLog && survey.cluster.GetRecoveryNumber(id) > 0: // The nodes report nothing of the retired incarnation's files.
+		return api.Finding{
+			Problem: "stopped: no responding voter has data of the new incarnation",
+			Action:  "Keep every data directory, and mount any that is missing. If the recovery has not finished, " + survey.formatPendingRecovery(id),
+			Runbook: "recover-and-settle",
+		}
+	case !hasLog && len(reports.witnesses) == 0:
 		return api.Finding{
 			Problem: "stopped: every responding voter has an empty disk",
 			Action: "In a new cluster, or if they have just been added, run `escrowd cluster bootstrap`. Otherwise, mount the data directories. If those are lost, " +
@@ -138,6 +150,30 @@ func (survey *survey) diagnoseStop(id topology.ShardID) api.Finding {
 	}
 }
 
+// formatRecovery returns the steps of a recovery. The new incarnation needs running nodes on ReplicaCount hosts.
 func (survey *survey) formatRecovery(id topology.ShardID) string {
-	return fmt.Sprintf("run `escrowd cluster recover --site %s`.", survey.cluster.Sites[id.GetSiteIndex()].Name)
+	site, runningHosts := &survey.cluster.Sites[id.GetSiteIndex()], map[string]bool{}
+	for index, node := range site.Nodes {
+		if len(runningHosts) < survey.cluster.ReplicaCount && !node.Drained && survey.reports[topology.MakeNodeID(id.GetSiteIndex(), index)] != nil {
+			runningHosts[node.Host] = true
+		}
+	}
+	if len(runningHosts) < survey.cluster.ReplicaCount {
+		return fmt.Sprintf("first start the site's nodes on host_count=%d hosts (%s), and then %s", survey.cluster.ReplicaCount, replacementAdvice, formatRecoverCommand(site))
+	}
+	return formatRecoverCommand(site)
+}
+
+// formatPendingRecovery returns the steps that finish a recorded recovery, which waits for the voters that it has selected.
+func (survey *survey) formatPendingRecovery(id topology.ShardID) string {
+	command := formatRecoverCommand(&survey.cluster.Sites[id.GetSiteIndex()])
+	missingFounders := slices.DeleteFunc(slices.Clone(survey.cluster.GetFoundingReplicas(id)), func(node topology.NodeID) bool { return survey.reports[node] != nil })
+	if len(missingFounders) > 0 {
+		return fmt.Sprintf("first start nodes=%s (%s), and then %s", strings.Join(survey.formatNodes(missingFounders), ","), replacementAdvice, command)
+	}
+	return command
+}
+
+func formatRecoverCommand(site *topology.Site) string {
+	return fmt.Sprintf("run `escrowd cluster recover --site %s`.", site.Name)
 }

@@ -39,12 +39,19 @@ func Summarize(cluster *topology.Cluster, view *api.Cluster, reports Reports) ap
 	survey := indexReports(cluster, reports)
 	status := api.ClusterStatus{ID: view.ID, Node: view.Node, Sites: view.Sites, Links: view.Links, Replicas: view.Replicas}
 	var outages, warnings, copyWarnings findingList
+	// The remedy of a stopped shard also makes its nodes ready, and it can require restarts.
+	hasStoppedReplica := map[topology.NodeID]bool{}
 	for _, id := range cluster.ListShards() {
 		shard, finding := survey.describeShard(id)
 		var copyFinding api.Finding
 		shard.Copy, copyFinding = survey.describeCopy(id)
 		copyWarnings.addFinding(copyFinding)
 		status.Shards = append(status.Shards, shard)
+		if shard.State == api.ShardStopped {
+			for _, replica := range survey.shards[id].replicas {
+				hasStoppedReplica[replica.node] = true
+			}
+		}
 		if finding.Shards = []string{shard.Name}; shard.State == api.ShardDegraded {
 			warnings.addFinding(finding)
 		} else {
@@ -62,7 +69,7 @@ func Summarize(cluster *topology.Cluster, view *api.Cluster, reports Reports) ap
 			described.DrainUnknownAt = survey.formatNodes(survey.listNodesWithoutDrain(id))
 		}
 		status.Nodes = append(status.Nodes, described)
-		if finding.Nodes = []string{node.Name}; survey.respondingSites[id.GetSiteIndex()] && !node.Drained {
+		if finding.Nodes = []string{node.Name}; survey.respondingSites[id.GetSiteIndex()] && !node.Drained && !hasStoppedReplica[id] {
 			warnings.addFinding(finding)
 		}
 	}

@@ -1,0 +1,16 @@
+# The advice for two lost disks omitted the new machines
+
+**Found by** a model that tested the dashboard in a browser.
+
+**Symptom.** With two of a site's three machines lost, the status advised `cluster recover`. That was recorded, and then timed out. The status then called the
+survivor's intact disk empty, and advised a bootstrap. With two dead nodes it also showed "Start them" beside "Restart no other node".
+
+**Cause.** The advice ignored that a new incarnation needs running nodes on three hosts. Nodes report only the current incarnation, so one that is not yet created looked like a new cluster.
+The survivor was not ready because of its stopped shards, and got the remedy of a node that is catching up.
+
+**Fix.** Each advice to recover counts the site's running hosts, and begins with the replacement if they are too few. A recovered shard without a log has its own finding, which names
+the voters that it waits for. A node with a replica of a stopped shard has no finding of its own. `cluster recover` itself still records a recovery without three running hosts, and a repeat finishes it.
+
+**Cost.** The texts of some findings have changed.
+
+**Tests.** Those of `clusterstatus/advice_test.go`, and the browser test "leads from two lost machines to a settled site".
