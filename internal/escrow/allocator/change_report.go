@@ -19,9 +19,16 @@ const (
 
 // recordActivity reports attempts that change no counter, such as those on a sold-out pool.
 func (reporter *reporter) recordActivity(pool *pool) {
-	if !pool.isRateTracked && pool.rights.Account != nil && pool.rights.HasRecentAttempt(reporter.now.Monotonic) {
+	now := reporter.now.Monotonic
+	switch {
+	case pool.isRateTracked || !pool.rights.HasRecentAttempt(now):
+	case pool.rights.Account != nil:
 		pool.isRateTracked = true
 		reporter.ledger.RecordChange(pool.name)
+	case pool.proof != nil && pool.proof.IsExhausted(now): // A pool that does not exist has no bound, and must get no row.
+		// A snapshot omits a pool without an account, so its row must be due even if no reader has started yet.
+		pool.isRateTracked = true
+		reporter.decayingPools.Set(pool.name, now)
 	}
 }
 
@@ -69,7 +76,7 @@ func (reporter *reporter) addScannedPools(page *protocol.ChangePage) (isFinished
 			page.Next.NextName = account.Name
 			return false
 		}
-		reporter.addPool(page, account)
+		reporter.addPool(page, account.Name, account)
 	}
 	page.Next.IsScanning, page.Next.NextName = false, ""
 	return true
@@ -84,26 +91,41 @@ func (reporter *reporter) addChangedPools(page *protocol.ChangePage) (isFinished
 		if page.RowCount == poolsPerPage {
 			return false
 		}
-		reporter.addPool(page, reporter.ledger.GetPool(item.Value))
+		reporter.addPool(page, item.Value, reporter.ledger.GetPool(item.Value))
 		page.Next.Version = item.GetVersion()
 	}
 	return true
 }
 
-func (reporter *reporter) addPool(page *protocol.ChangePage, account *ledger.Pool) {
+// addPool takes a nil account for a pool that this shard has only refused. That row has only the attempt rate.
+func (reporter *reporter) addPool(page *protocol.ChangePage, name string, account *ledger.Pool) {
+	attemptRate := reporter.trackAttemptRate(name)
+	if account == nil {
+		page.AddPool(protocol.PoolFigures{Pool: name, AttemptRate: attemptRate})
+		return
+	}
 	counters := reporter.describePool(account, false)
+	counters.AttemptRate = attemptRate
 	// HasRecentTerm covers earlier terms. Otherwise every pool would change again after a failover.
 	counters.HasRecentCredit = account.CreditedAt != 0 && reporter.isRecent(account.CreditedAt)
-	if counters.AttemptRate < minAttemptRate {
-		counters.AttemptRate = 0
-	}
-	if pool := reporter.pools.byName[account.Name]; pool != nil {
-		pool.isRateTracked = counters.AttemptRate > 0
-	}
-	if counters.AttemptRate > 0 || counters.HasRecentCredit || counters.HadDetachedHandoff && !counters.HasDetachedHandoff {
+	if counters.HasRecentCredit || counters.HadDetachedHandoff && !counters.HasDetachedHandoff {
 		reporter.decayingPools.Set(account.Name, reporter.now.Monotonic+decayInterval)
 	}
 	page.AddPool(protocol.MakePoolFigures(&counters, reporter.Cluster.GetOrigin(account.Name) == reporter.shard))
+}
+
+// trackAttemptRate returns the rate for a pool's row, and schedules another row unless that is 0.
+func (reporter *reporter) trackAttemptRate(name string) float32 {
+	pool := reporter.pools.byName[name]
+	if pool == nil {
+		return 0
+	}
+	attemptRate := pool.rights.GetAttemptRate(reporter.now.Monotonic)
+	if pool.isRateTracked = attemptRate >= minAttemptRate; !pool.isRateTracked {
+		return 0
+	}
+	reporter.decayingPools.Set(name, reporter.now.Monotonic+decayInterval)
+	return float32(attemptRate)
 }
 
 func (reporter *reporter) isRecent(instant time.Duration) bool {

@@ -97,27 +97,31 @@ func (summer *rowSummer) finishSnapshot(from *source) {
 }
 
 func (summer *rowSummer) handleFailureChange(from *source) {
-	if summer.sumsSites { // Readers omit the free units of a stale site.
-		return
-	}
 	for _, index := range summer.sourceRows[from.index] {
-		summer.updateSum(index, false)
+		// Readers omit the free units of a stale site.
+		if !summer.sumsSites || summer.findOrAddPart(index, from).attemptRate > 0 {
+			summer.updateSum(index, false)
+		}
 	}
 }
 
-// updateSum keeps the last figures of a failing shard as the best estimate, except for its free units.
+// updateSum keeps the last figures of a failing shard as the best estimate, except for its free units and its attempt rate.
 func (summer *rowSummer) updateSum(index int32, sumsSettings bool) {
 	sum, parts := &summer.sum, summer.parts[index]
 	*sum = protocol.PoolFigures{FreeBySite: sum.FreeBySite[:0]}
 	for partIndex := range parts {
 		part := &parts[partIndex]
-		sum.Allocated, sum.Held, sum.AttemptRate, sum.Flags = sum.Allocated+part.allocated, sum.Held+part.held, sum.AttemptRate+part.attemptRate, sum.Flags|part.flags
+		sum.Allocated, sum.Held, sum.Flags = sum.Allocated+part.allocated, sum.Held+part.held, sum.Flags|part.flags
+		isFailing := summer.table.sources[part.sourceIndex].isFailing
+		if !isFailing {
+			sum.AttemptRate += part.attemptRate
+		}
 		if summer.sumsSites {
 			for len(sum.FreeBySite) <= int(part.sourceIndex) {
 				sum.FreeBySite = append(sum.FreeBySite, 0)
 			}
 			sum.Free, sum.FreeBySite[part.sourceIndex] = sum.Free+part.free, part.free
-		} else if !summer.table.sources[part.sourceIndex].isFailing {
+		} else if !isFailing {
 			sum.Free += part.free
 		}
 		if sumsSettings {

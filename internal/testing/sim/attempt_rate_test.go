@@ -1,0 +1,26 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
+
+// The shard never gets a unit of the pool, so it has no account. The reader starts after the first attempts.
+func TestShardWithoutAccountReportsAttemptsOnSoldOutPool(t *testing.T) {
+	scenario := newCheckout(t, 1)
+	scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeID(0), 1))
+	follower := &changeFollower{shard: scenario.selectRemoteMember()}
+	for _, pool := range []string{"missing", showPool} {
+		scenario.WaitForResponses(scenario.runArrivals(time.Second/200, 2*time.Second, func() *Call {
+			return scenario.Submit(scenario.GetLeader(follower.shard), protocol.Request{Operation: protocol.OperationGrant, ID: scenario.MakeShardID(follower.shard), Pool: pool, Quantity: 1}, nil)
+		})...)
+	}
+	scenario.readChanges(follower)
+	figures := follower.pools[showPool]
+	scenario.require(len(follower.pools) == 1 && figures.AttemptRate > 20 && !figures.HasFlag(protocol.PoolHasRecord),
+		"pools=%+v, expected one row with an AttemptRate above 20 and no record", follower.pools)
+	scenario.requireSettledFigures(follower, []string{showPool})
+	scenario.require(follower.pools[showPool].AttemptRate == 0, "figures=%+v, expected AttemptRate=0", follower.pools[showPool])
+}
