@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 )
 
 const poolPageSize = 8
@@ -22,17 +23,16 @@ type Pools struct {
 
 // Pool holds a pool's current figures, as far as this node can read them.
 type Pool struct {
-	Name          string  `json:"name"`
-	Limit         int64   `json:"limit"`
-	Allocated     int64   `json:"allocated"`
-	Held          int64   `json:"held"`
-	Available     int64   `json:"available"`
-	RequestRate   float64 `json:"request_rate"`
-	IsClosed      bool    `json:"closed"`
-	OpensAtMillis int64   `json:"opens_at_ms"`
-	IsComplete    bool    `json:"complete"`
-	// UnverifiedExcess is that of poolview.PoolStatus.
+	Name         string  `json:"name"`
+	Limit        int64   `json:"limit"`
+	Allocated    int64   `json:"allocated"`
+	Held         int64   `json:"held"`
+	RequestRate  float64 `json:"request_rate"`
+	Availability `json:",inline"`
+	// UnverifiedExcess, Quarantined and AwaitsSettlement are those of poolview.Distribution.
 	UnverifiedExcess int64 `json:"unverified_excess"`
+	Quarantined      int64 `json:"quarantined"`
+	AwaitsSettlement bool  `json:"awaits_settlement"`
 	// Sites is indexed by site.
 	Sites []PoolShare `json:"sites"`
 }
@@ -53,11 +53,14 @@ func (dashboard *Dashboard) GetPools(filter string, pageIndex int) Pools {
 	document.Page = min(max(pageIndex, 0), document.PageCount-1)
 	names = names[document.Page*poolPageSize:]
 	names = names[:min(len(names), poolPageSize)]
-	for _, distribution := range dashboard.config.View.GetDistributions(names) {
+	distributions := dashboard.config.View.GetDistributions(names)
+	ancestors := readAncestors(distributions, dashboard.config.View.GetDistributions)
+	for _, distribution := range distributions {
 		pool := Pool{
-			Name: distribution.Name, Limit: distribution.Limit, Allocated: distribution.Allocated, Held: distribution.Held, Available: distribution.Available,
+			Name: distribution.Name, Limit: distribution.Limit, Allocated: distribution.Allocated, Held: distribution.Held,
 			RequestRate: math.Round(distribution.AttemptRate), UnverifiedExcess: distribution.UnverifiedExcess,
-			IsClosed: distribution.IsClosed, OpensAtMillis: distribution.OpensAtMillis, IsComplete: distribution.Complete,
+			Quarantined: distribution.Quarantined, AwaitsSettlement: distribution.AwaitsSettlement,
+			Availability: computeAvailability(distribution.PoolStatus, ancestors, time.Now().UnixMilli()),
 		}
 		for _, site := range distribution.Sites {
 			pool.Sites = append(pool.Sites, PoolShare{site.Free, site.Complete, site.Weight})

@@ -10,6 +10,8 @@ import (
 type Distribution struct {
 	PoolStatus
 	Sites []SiteShare
+	// AwaitsSettlement is set while a recovered shard may lack writes of any pool. Complete is then false.
+	AwaitsSettlement bool
 }
 
 // SiteShare holds one site's rights. Unless Complete is set, Free is old or omits some shards.

@@ -107,6 +107,7 @@ func (reader rowReader) readRow(figures *protocol.PoolFigures, distribution *Dis
 		distribution.Sites = append(distribution.Sites, share)
 	}
 	distribution.PoolStatus = makePoolStatus(sum, currentFree, reader.isComplete && hasOrigin, reader.now.Sub(reader.notBefore), reader.now.UnixMilli())
+	distribution.AwaitsSettlement = covered.hasFrozenShard
 	distribution.limitSharesToAvailable()
 	return protocol.CodeOK
 }

@@ -3,16 +3,18 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
+import { readFile, rm } from "node:fs/promises";
 import { createServer } from "node:http";
+import path from "node:path";
 import process from "node:process";
 import { after, before, describe, it } from "node:test";
 
-import { executable, launchBrowser, runFile, startDevCluster, startSecuredCluster, timeoutMillis, waitUntil } from "./fixture.js";
+import { executable, launchBrowser, runFile, startDevCluster, startReplicatedCluster, startSecuredCluster, timeoutMillis, waitUntil } from "./fixture.js";
 
 /** @import {AddressInfo} from "node:net" */
 /** @import {TestContext} from "node:test" */
 /** @import {Browser, Page} from "playwright-core" */
-/** @import {Cluster} from "./fixture.js" */
+/** @import {Cluster, ReplicatedCluster} from "./fixture.js" */
 
 const markupName = '<img src=x onerror="alert(1)"></th>&amp;';
 
@@ -169,6 +171,31 @@ describe("a dev cluster", () => {
     assert.ok(rightEdges.length > 0 && rightEdges.every((edge) => edge > 0 && edge <= 390), `rightEdges=${rightEdges}`);
   });
 
+  it("shows the rights of each site on a phone", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    await page.setViewportSize({ width: 390, height: 844 });
+    for (const site of ["fra", "iad", "sfo"]) await page.locator(`#pools [data-label="Left in ${site}"]`).first().waitFor();
+  });
+
+  it("shows a section under a full or closed parent, and a presale", async (test) => {
+    const poolsURL = `${cluster.urls[0]}/v1/pools`;
+    for (const [name, body] of Object.entries({ "arena": { limit: 5 }, "arena-floor": { limit: 50, parent: "arena" }, "arena-row": { limit: 20, parent: "arena-floor" } })) {
+      assert.equal(await sendJSON("PUT", `${poolsURL}/${name}`, body), 201);
+    }
+    const page = await openPage(test, cluster.urls[0]);
+    await page.getByLabel("Filter pools by name").fill("arena-row");
+    const waitForState = (/** @type {RegExp} */ expected) => waitForText(page, "#pools tr:nth-child(2):last-child .state", expected);
+    await waitForState(/^on salelimited by arena$/);
+    await waitForText(page, '#pools [data-label="Left"]', /^5$/);
+    assert.equal(await sendJSON("POST", `${poolsURL}/arena/close`, { id: "close" }), 200);
+    await waitForState(/^closedarena is closed/);
+    const windows = [{ channel: "fan-club" }, { opens_at: "2099-03-15T10:00:00Z" }];
+    assert.equal(await sendJSON("PUT", `${poolsURL}/arena/schedule`, { id: "schedule", windows }), 200);
+    await waitForState(/^presaleonly for fan-clubopens 1. Mar 2099/);
+    assert.equal(await sendJSON("POST", `${cluster.urls[0]}/v1/grants`, { id: "@fra:arena", pool: "arena-floor", quantity: 5, channel: "fan-club" }), 201);
+    await waitForState(/^sold out.*limited by arena$/);
+  });
+
   it("filters despite surrounding spaces, and by a very long text", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
     await page.getByLabel("Filter pools by name").fill(" show ");
@@ -251,6 +278,29 @@ describe("a dev cluster", () => {
     await waitForText(page, "#sales-scope", "Sum of 8 of 9 nodes");
     await clickButton(page, "resume fra-0");
     await waitForText(page, "#nodes-scope", "9 of 9 ready");
+  });
+
+  it("does not move back to a node that the previous page has paused", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    await waitForText(page, "#nodes-scope", "9 of 9 ready");
+    // A report can outlive the pause of its node by seconds.
+    const overview = await (await fetch(`${cluster.urls[1]}/dashboard/overview`)).json();
+    await page.route(`${cluster.urls[1]}/dashboard/overview`, (route) => route.fulfill({ json: overview }));
+    await page.addInitScript(() => {
+      performance.now = () => 0; // No pause outlasts reportLifetimeMillis on a slow machine.
+    });
+    const secondNavigation = page.waitForRequest((request) => request.isNavigationRequest() && !request.url().startsWith(cluster.urls[1]));
+    try {
+      await clickButton(page, "pause fra-0");
+      await waitForText(page, "#summary", "served by fra-1");
+      await clickButton(page, "pause fra-1");
+      assert.equal(new URL((await secondNavigation).url()).origin, cluster.urls[2]);
+      await waitForText(page, '[data-node="fra-1"]', "silent");
+      await waitForText(page, '[data-node="fra-0"]', "silent");
+    } finally {
+      await runFault("resume", "fra-0", "fra-1");
+    }
+    await waitForText(page, "#findings .good", "9 of 9 shards selling");
   });
 
   it("offers other nodes while its own does not answer", async (test) => {
@@ -412,5 +462,67 @@ describe("a secured cluster", () => {
     await clickButton(page, "Sign out");
     await page.reload();
     await page.getByPlaceholder("Token").waitFor();
+  });
+});
+
+describe("a secured cluster with three replicas", () => {
+  /** @type {ReplicatedCluster} */
+  let cluster;
+  before(async () => {
+    [browser, cluster] = [await launchBrowser(), await startReplicatedCluster()];
+  });
+  after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+  /**
+   * @param {Page} page
+   * @param {string} token
+   */
+  async function signIn(page, token) {
+    await page.getByPlaceholder("Token").fill(token);
+    await clickButton(page, "Sign in");
+  }
+  const readToken = () => readFile(path.join(cluster.directory, "private", "read.token"), "utf8");
+
+  it("asks for another token after a restricted one", async (test) => {
+    const { stdout: restrictedToken } = await cluster.runCommand("token", "issue", "partner", "--pool-prefix", "partner-");
+    const page = await openPage(test, cluster.urls[0]);
+    await waitUntil("the node has loaded the token", async () =>
+      (await page.request.get(`${cluster.urls[0]}/v1/cluster`, { headers: { Authorization: `Bearer ${restrictedToken.trim()}` } })).ok());
+    await signIn(page, restrictedToken);
+    await waitForText(page, "#token-error", "The token has no access to the dashboard");
+    assert.equal(await page.locator("#connection-error").textContent(), "");
+    await signIn(page, await readToken());
+    await waitForText(page, "#nodes-scope", "3 of 3 ready");
+  });
+
+  it("leads from two lost machines to a settled site", async (test) => {
+    await cluster.runCommand("pool", "create", "show", "900");
+    await cluster.runCommand("grant", "create", "show", "7", "--id", "order");
+    const page = await openPage(test, cluster.urls[0]);
+    await signIn(page, await readToken());
+    await waitForText(page, '#pools [data-label="Confirmed"]', /^7$/);
+    for (const name of ["fra-1", "fra-2"]) {
+      await cluster.killNode(name);
+      await rm(path.join(cluster.directory, name), { recursive: true });
+    }
+    await waitForText(page, "#findings li", /no quorum.*escrowd node replace.*and then run escrowd cluster recover --site fra/);
+
+    await assert.rejects(cluster.runCommand("cluster", "recover", "--site", "fra", "--timeout", "5s"));
+    await cluster.runCommand("node", "replace", "fra-1", "127.0.0.4");
+    cluster.startNode("fra-1");
+    await waitForText(page, "#findings li", /new incarnation.*first start nodes=fra-2 .*escrowd node replace/);
+    assert.doesNotMatch(await page.locator("#findings").textContent() ?? "", /bootstrap|empty disk|not ready/);
+
+    await cluster.runCommand("node", "replace", "fra-2", "127.0.0.5");
+    cluster.startNode("fra-2");
+    await waitForText(page, "#findings li", /If the recovery has not finished, run escrowd cluster recover/);
+    await cluster.runCommand("cluster", "recover", "--site", "fra");
+    await waitForText(page, "#pools-scope", "A recovery awaits its settlement");
+    await waitForText(page, "#pools .state", /^awaits settlementquarantined: 893$/);
+    await waitForText(page, '#pools [data-label="Confirmed"]', /^~7$/);
+
+    await cluster.runCommand("cluster", "settle", "--assume-sold");
+    await waitForText(page, "#pools .state", /^sold out$/);
+    await waitForText(page, "#findings .good", "3 of 3 shards selling");
   });
 });

@@ -13,8 +13,16 @@ import { promisify } from "node:util";
 
 import { chromium } from "playwright-core";
 
+/** @import {ChildProcess} from "node:child_process" */
 /** @import {Browser} from "playwright-core" */
 /** @typedef {{directory: string, urls: string[], stop: () => Promise<void>}} Cluster */
+/**
+ * @typedef {Cluster & {
+ *   runCommand: (...command: string[]) => Promise<{stdout: string}>,
+ *   startNode: (name: string) => void,
+ *   killNode: (name: string) => Promise<void>,
+ * }} ReplicatedCluster
+ */
 
 export const timeoutMillis = 30_000;
 const firstPort = Number(process.env.ESCROWD_TEST_BASE_PORT ?? 28_500);
@@ -94,6 +102,46 @@ export async function startDevCluster() {
   const urls = Array.from({ length: 9 }, (_, index) => `http://127.0.0.1:${basePort + index}`);
   return startCluster(directory, [["dev", "--temporary", "--dir", ".", "--sites", "3", "--rtt", "20ms", "--base-port", String(basePort)]], urls,
     () => existsSync(path.join(directory, "manifest.json")));
+}
+
+/**
+ * @returns {Promise<ReplicatedCluster>} One site of three hosts, with three replicas, TLS and tokens.
+ */
+export async function startReplicatedCluster() {
+  const directory = await mkdtemp(path.join(tmpdir(), "escrowd-dashboard-"));
+  const basePort = await findBasePort(2);
+  await runFile(executable, ["init", "--dir", directory, "--base-port", String(basePort), "fra=127.0.0.1,127.0.0.2,127.0.0.3"]);
+  const adminToken = (await readFile(path.join(directory, "private", "admin.token"), "utf8")).trim();
+  const url = `https://127.0.0.1:${basePort}`;
+  /** @type {Map<string, {child: ChildProcess, exit: Promise<unknown>}>} */
+  const nodes = new Map();
+  /** @type {ReplicatedCluster} */
+  const cluster = {
+    directory,
+    urls: [url],
+    runCommand: (...command) => runFile(executable, command, {
+      cwd: directory, env: { ESCROWD_URL: url, ESCROWD_TOKEN: adminToken, ESCROWD_CA_FILE: "credentials/ca.pem" },
+    }),
+    startNode(name) {
+      const child = spawn(executable, ["serve", "--config", "cluster.toml", "--node", name, "--data-dir", name, "--watermark-dir", "."], { cwd: directory, stdio: "ignore" });
+      nodes.set(name, { child, exit: once(child, "exit") });
+    },
+    async killNode(name) {
+      nodes.get(name)?.child.kill("SIGKILL");
+      await nodes.get(name)?.exit;
+      nodes.delete(name);
+    },
+    async stop() {
+      await Promise.all([...nodes.keys()].map(cluster.killNode));
+      await rm(directory, { recursive: true });
+    },
+  };
+  for (const name of ["fra-0", "fra-1", "fra-2"]) cluster.startNode(name);
+  await waitUntil("the cluster is ready", () => cluster.runCommand("cluster", "bootstrap").then(() => true, () => false)).catch(async (error) => {
+    await cluster.stop();
+    throw error;
+  });
+  return cluster;
 }
 
 /** @returns {Promise<Cluster & {readToken: (role: string) => Promise<string>}>} One site of two nodes, with TLS and tokens. */

@@ -40,7 +40,9 @@ export async function sendRequest(path, options = {}) {
   if (response.ok) return response;
   // A load balancer's error page has no detail, and does not say whether a node got the request.
   if (!response.headers.get("Content-Type")?.startsWith("application/problem+json")) throw new Error(`HTTP status ${response.status}`);
-  throw new (response.status < 500 ? RefusalError : Error)((await response.json()).detail);
+  const { detail } = await response.json();
+  if (response.status === 403 && hasToken()) throw new UnauthorizedError(`The token has no access to the dashboard: ${detail}`);
+  throw new (response.status < 500 ? RefusalError : Error)(detail);
 }
 
 /**

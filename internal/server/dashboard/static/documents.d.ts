@@ -1,4 +1,4 @@
-// The JSON documents of overview.go, pools.go and GET /v1/cluster/status.
+// The JSON documents of overview.go, pools.go, availability.go and GET /v1/cluster/status.
 
 export interface Overview {
   node: string;
@@ -55,9 +55,15 @@ export interface Pool {
   unverified_excess: number;
   held: number;
   available: number;
+  limiting_ancestor: string;
+  quarantined: number;
+  awaits_settlement: boolean;
   request_rate: number;
   closed: boolean;
+  closed_ancestor: string;
+  open_channels: string[];
   opens_at_ms: number;
+  opening_channel: string;
   complete: boolean;
   sites: { free: number; complete: boolean; weight: number }[];
 }

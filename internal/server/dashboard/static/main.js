@@ -26,10 +26,16 @@ let latestOverview;
 let pageIndex = 0;
 let faultErrorTime = 0;
 /**
- * The nodes that this page has paused within reportLifetimeMillis.
- * @type {Set<string>}
+ * The time at which this page paused each node. The page that it replaces lists its own in the URL's fragment.
+ * @type {Map<string, number>}
  */
-const pausedNodes = new Set();
+const pauseTimes = new Map(new URLSearchParams(location.hash.slice(1)).getAll("paused").map((name) => [name, performance.now()]));
+if (pauseTimes.size > 0) history.replaceState(null, "", location.pathname);
+
+/** @returns {string[]} The paused nodes that the overview may still show as ready. */
+function listRecentlyPausedNodes() {
+  return [...pauseTimes].filter(([, pauseTime]) => performance.now() - pauseTime < reportLifetimeMillis).map(([name]) => name);
+}
 
 async function refreshOverview() {
   const overview = /** @type {Overview} */ (await (await sendRequest("/dashboard/overview")).json());
@@ -113,7 +119,7 @@ function showOverviewError(error) {
 /** @returns {ClusterNode[]} The other nodes that can serve this page. */
 function listAlternativeNodes() {
   return (latestOverview?.sites ?? []).flatMap((site) => site.nodes).filter((node) =>
-    isReporting(node) && node.name !== latestOverview?.node && !pausedNodes.has(node.name));
+    isReporting(node) && node.name !== latestOverview?.node && !listRecentlyPausedNodes().includes(node.name));
 }
 
 /** @param {string} reason */
@@ -121,6 +127,7 @@ function requestToken(reason) {
   if (!getElement("sign-in").hidden) return;
   setToken(null);
   renderChildren("token-error", reason);
+  renderChildren("connection-error");
   getElement("sign-in").hidden = false;
   getElement("content").hidden = getElement("sign-out").hidden = true;
   tokenInput.focus();
@@ -134,11 +141,8 @@ async function applyFault(fault) {
     pauseServingNode(fault);
     return;
   }
-  if (fault.action === "pause") {
-    pausedNodes.add(nodeName);
-    setTimeout(() => pausedNodes.delete(nodeName), reportLifetimeMillis);
-  }
-  if (fault.action === "resume") pausedNodes.delete(nodeName);
+  if (fault.action === "pause") pauseTimes.set(nodeName, performance.now());
+  if (fault.action === "resume") pauseTimes.delete(nodeName);
   await sendFault(fault).catch((error) => showFaultError(error instanceof RefusalError ? `Cannot ${fault.action}: ${error.message}` :
     `Outcome unknown: the ${fault.action} may still happen when ${latestOverview?.node} responds again.`));
 }
@@ -160,7 +164,8 @@ function pauseServingNode(fault) {
     return;
   }
   sendFault(fault).catch(() => {}); // The node stops before it can answer.
-  location.assign(successor.url);
+  const pausedNames = [...listRecentlyPausedNodes(), ...fault.nodes ?? []];
+  location.assign(`${successor.url}#${new URLSearchParams(pausedNames.map((name) => ["paused", name]))}`);
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {

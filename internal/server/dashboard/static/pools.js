@@ -12,7 +12,9 @@ const openingFormat = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: 
  */
 export function renderPools(listing, overview) {
   const scope = [`${formatCount(listing.match_count, "pool")}, the most requested first`];
-  if (listing.pools.some((pool) => !pool.complete)) scope.push(`${overview.node} cannot read every shard: ~ marks old or partial figures`);
+  if (!listing.pools.every(hasEverySite)) scope.push(`${overview.node} cannot read every shard: ~ marks old or partial figures`);
+  else if (listing.pools.some((pool) => pool.awaits_settlement)) scope.push("A recovery awaits its settlement: ~ marks figures that may lack lost writes");
+  else if (listing.pools.some((pool) => !pool.complete)) scope.push("~ marks figures that may lack recent writes");
   else if (!listing.complete) scope.push("Idle pools may be missing");
   renderChildren("pools-scope", scope.join(". "));
   renderChildren("page", `${formatInteger(listing.page + 1)} of ${formatInteger(listing.page_count)}`);
@@ -25,36 +27,51 @@ export function renderPools(listing, overview) {
     createElement("th", {}, "Limit"),
     createElement("th", { class: "units" }, "Where the units are"),
     ...overview.sites.map((site, index) => createElement("th", { class: `legend ${getSiteClass(index)}` }, `Left\nin ${site.name}`)),
-  ), ...listing.pools.map(createRow));
+  ), ...listing.pools.map((pool) => createRow(pool, overview)));
 }
 
 /**
  * @param {Pool} pool
+ * @returns {boolean} Whether every shard has been read. The pool's figures can still be incomplete.
+ */
+function hasEverySite(pool) {
+  return pool.sites.every((site) => site.complete);
+}
+
+/**
+ * @param {Pool} pool
+ * @param {Overview} overview
  * @returns {Element}
  */
-function createRow(pool) {
+function createRow(pool, overview) {
+  /** @type {(label: string, value: number, mark?: string) => Element} */
+  const createPoolCell = (label, value, mark = "~") => createCell(label, value, pool.complete, mark, hasEverySite(pool));
   const { label, tone } = describeState(pool);
   // A site that has never been read counts as 0, in the sums too.
   const [allocated, held] = pool.sites.every((site) => site.complete || site.free > 0) ? [pool.allocated, pool.held] : [0, 0];
   return createElement("tr", {},
     createElement("th", { scope: "row" }, createElement("bdi", {}, formatName(pool.name))),
-    createElement("td", { class: `state ${tone}` }, label, ...createExcessNote(pool)),
-    createCell("Requests/s", Math.round(pool.request_rate), pool.complete),
-    createCell("Left", pool.available, pool.complete, "≥\u00a0"),
-    createCell("Confirmed", allocated - held, pool.complete),
-    createCell("Held", held, pool.complete),
-    createCell("Limit", pool.limit, pool.complete),
+    createElement("td", { class: `state ${tone}` }, label,
+      ...listStateNotes(pool).map((note) => createElement("small", {}, note)), ...createExcessNote(pool)),
+    createCell("Requests/s", Math.round(pool.request_rate), hasEverySite(pool)),
+    createPoolCell("Left", pool.available, "≥\u00a0"),
+    createPoolCell("Confirmed", allocated - held),
+    createPoolCell("Held", held),
+    createPoolCell("Limit", pool.limit),
     createElement("td", { class: "units" }, createBar(pool)),
-    ...pool.sites.map((site) => createSiteCell(site, pool)));
+    ...pool.sites.map((_, index) => createSiteCell(pool, index, overview)));
 }
 
 /**
- * @param {Pool["sites"][number]} site
  * @param {Pool} pool
+ * @param {number} siteIndex
+ * @param {Overview} overview
  * @returns {Element}
  */
-function createSiteCell(site, pool) {
-  const cell = createCell(false, site.free, site.complete);
+function createSiteCell(pool, siteIndex, overview) {
+  const site = pool.sites[siteIndex];
+  const cell = createCell(`Left in ${overview.sites[siteIndex]?.name ?? "a new site"}`, site.free, site.complete);
+  cell.classList.add(getSiteClass(siteIndex));
   if (pool.sites.some(({ weight }) => weight > 0)) {
     cell.append(createElement("small", { title: "This site's weight in the pool's placement" }, `weight ${formatInteger(site.weight)}`));
   }
@@ -86,20 +103,52 @@ function formatName(name) {
  */
 function describeState(pool) {
   if (pool.allocated > pool.limit) return { label: `oversold by ${formatInteger(pool.allocated - pool.limit)}`, tone: "bad" };
-  if (pool.closed) return { label: pool.opens_at_ms > 0 ? `opens ${openingFormat.format(pool.opens_at_ms)}` : "closed", tone: "accent" };
-  if (pool.available > 0) return { label: "on sale", tone: "good" };
-  return pool.complete ? { label: "sold out", tone: "warning" } : { label: "no units reachable", tone: "bad" };
+  if (isClosedToAll(pool)) return { label: pool.opens_at_ms > 0 ? formatOpening(pool) : "closed", tone: "accent" };
+  if (pool.available > 0) return pool.closed ? { label: "presale", tone: "accent" } : { label: "on sale", tone: "good" };
+  if (pool.complete) return { label: "sold out", tone: "warning" };
+  return { label: pool.awaits_settlement && hasEverySite(pool) ? "awaits settlement" : "no units reachable", tone: "bad" };
 }
 
 /**
- * @param {string | false} label A narrow screen shows only the cells that have one.
+ * @param {Pool} pool
+ * @returns {boolean}
+ */
+function isClosedToAll(pool) {
+  return pool.closed && pool.open_channels.length === 0;
+}
+
+/**
+ * @param {Pool} pool
+ * @returns {string}
+ */
+function formatOpening({ opens_at_ms: opensAtMillis, opening_channel: channel }) {
+  return `opens ${openingFormat.format(opensAtMillis)}${channel === "" ? "" : ` for ${formatName(channel)}`}`;
+}
+
+/**
+ * @param {Pool} pool
+ * @returns {string[]}
+ */
+function listStateNotes(pool) {
+  const notes = [];
+  if (pool.open_channels.length > 0) notes.push(`only for ${pool.open_channels.map(formatName).join(", ")}`);
+  if (pool.open_channels.length > 0 && pool.opens_at_ms > 0) notes.push(formatOpening(pool));
+  if (isClosedToAll(pool) && pool.closed_ancestor !== "") notes.push(`${formatName(pool.closed_ancestor)} is closed`);
+  if (pool.limiting_ancestor !== "") notes.push(`limited by ${formatName(pool.limiting_ancestor)}`);
+  if (pool.quarantined > 0) notes.push(`quarantined: ${formatInteger(pool.quarantined)}`);
+  return notes;
+}
+
+/**
+ * @param {string} label A narrow screen shows it above the value.
  * @param {number} value
  * @param {boolean} isComplete
  * @param {string} mark
+ * @param {boolean} isRead Whether an incomplete 0 is a figure that the shards have reported.
  * @returns {Element}
  */
-function createCell(label, value, isComplete, mark = "~") {
-  const partialText = value === 0 ? "unknown" : mark + formatInteger(value);
+function createCell(label, value, isComplete, mark = "~", isRead = false) {
+  const partialText = value === 0 && !isRead ? "unknown" : mark + formatInteger(value);
   return createElement("td", { class: !isComplete && "incomplete", "data-label": label }, isComplete ? formatInteger(value) : partialText);
 }
 
