@@ -37,7 +37,7 @@ const (
 	flagAck frameFlags = 1 << iota
 	// flagFreshEcho says that the sender has just heard the receiver, so both directions work.
 	flagFreshEcho
-	// flagLinkFailed asks the destination's site to respond through a relay.
+	// flagLinkFailed asks the destination's site, or a destination in the source's site, to respond through a relay.
 	flagLinkFailed
 )
 

@@ -207,11 +207,22 @@ func (peer *peer) advanceResponseWait() {
 	}
 }
 
+// isRelayRequested reports whether only the direction to a local peer has failed. A fresh echo ends the request,
+// because the peer's copies can arrive after the link works again.
+func (peer *peer) isRelayRequested(now time.Duration) bool {
+	if int64(now) >= peer.relayRequestedUntil.Load() {
+		return false
+	}
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	return !peer.hasFreshEcho
+}
+
 func (peer *peer) getStatus(now time.Duration) (status protocol.LinkStatus, isKnown bool) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	// If only the outgoing direction has failed, the peer still responds, but its site asks for a relay.
-	isOutgoingCut := !peer.hasFreshEcho && int64(now) < peer.site.relayRequestedUntil.Load()
+	isOutgoingCut := !peer.hasFreshEcho && int64(now) < max(peer.site.relayRequestedUntil.Load(), peer.relayRequestedUntil.Load())
 	isDirect := peer.hasWorkingConnection() && !isOutgoingCut
 	isRelayed := !isDirect && (now < peer.forwardedUntil || int64(now) < peer.site.relayedUntil.Load())
 	status = protocol.LinkStatus{Peer: peer.id, Reachable: isDirect || isRelayed, Relayed: isRelayed, RoundTrip: peer.roundTrip}

@@ -48,6 +48,8 @@ type peer struct {
 	deliveryCount atomic.Int32
 	// returnHop is the node of the local site that last forwarded a frame from this peer.
 	returnHop learnedHop
+	// relayRequestedUntil is in the future while a local peer reports that it receives no direct frame from this node.
+	relayRequestedUntil atomic.Int64
 	// nextSearchTime and searchCount pace and rotate the search for a relay to a silent local peer.
 	nextSearchTime atomic.Int64
 	searchCount    atomic.Uint32

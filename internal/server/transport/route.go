@@ -51,8 +51,13 @@ func (transport *Transport) receiveFrame(now time.Duration, sender *peer, header
 	switch sender.site {
 	case source.site:
 		// A copy that follows its original shows only that this node or the source was slow.
-		if sender.site == transport.ownSite && sender != source && !source.isUsable() {
-			source.returnHop.recordArrival(now, sender)
+		if sender.site == transport.ownSite && sender != source {
+			if header.flags&flagLinkFailed != 0 {
+				source.relayRequestedUntil.Store(int64(now + pathLifetime))
+			}
+			if !source.isUsable() || source.isRelayRequested(now) {
+				source.returnHop.recordArrival(now, sender)
+			}
 		}
 	case transport.ownSite:
 		source.returnHop.recordArrival(now, sender)
@@ -75,9 +80,15 @@ func (transport *Transport) receiveFrame(now time.Duration, sender *peer, header
 func (transport *Transport) routeFrame(now time.Duration, destination *peer, header frameHeader, payload []byte) {
 	if destination.site == transport.ownSite {
 		destination.sendFrame(now, header, payload)
-		if header.source == transport.node && destination.isUnresponsive.Load() {
-			transport.sendThroughLocalRelay(now, destination, header, payload)
+		if header.source != transport.node {
+			return
 		}
+		if destination.isUnresponsive.Load() {
+			header.flags = flagLinkFailed
+		} else if !destination.isRelayRequested(now) {
+			return
+		}
+		transport.sendThroughLocalRelay(now, destination, header, payload)
 		return
 	}
 	if !transport.hasDialledGateways.Swap(true) {
