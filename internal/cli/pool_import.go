@@ -90,6 +90,9 @@ func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows
 	if err != nil {
 		return fmt.Errorf("no pool was created:\n%w", err)
 	}
+	for _, name := range listUnplacedAncestors(rows, pools) {
+		remote.command.PrintErrf("warning: pool=%q has no site_weights, unlike pools under it: a cut-off site sells only the units that it holds of both\n", name)
+	}
 	if importer.isDryRun {
 		if len(placements) > 0 {
 			remote.command.PrintErrf("%d new or existing pools would be placed by their site_weights\n", len(placements))
