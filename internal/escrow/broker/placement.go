@@ -39,6 +39,8 @@ type placement struct {
 	nextRoundAt time.Duration
 	// usedUnits holds the Units of each member's latest report.
 	usedUnits map[topology.ShardID]int64
+	// reportedUsedUnits is the Units of a member's own latest report.
+	reportedUsedUnits int64
 	// rounds is nil until the shard takes part in one.
 	rounds *roundState
 }
@@ -116,7 +118,7 @@ func (pool *Pool) followPlacementCall(now time.Duration) {
 		if getSiteWeight(placement.siteWeights, pool.tree.GetSiteIndex()) == 0 {
 			rounds.targetUnits = 0 // No other site would request what a prefetch before the first round takes.
 		}
-	case pool.getUsedUnits() != 0:
+	case pool.hasUnitsToReport():
 		pool.sendMemberReport(now)
 	}
 }
@@ -141,6 +143,12 @@ func (pool *Pool) advancePlacement(now time.Duration) time.Duration {
 			return deadline.AlignUp(now+1, roundInterval) // No event reports that a site is reachable again.
 		}
 		return pool.startRound(now)
+	}
+	if pool.hasUnreportedReleases() {
+		if now < placement.nextRoundAt {
+			return placement.nextRoundAt
+		}
+		pool.sendMemberReport(now)
 	}
 	if !pool.isRoundDue(now) {
 		return deadline.Never
@@ -272,7 +280,7 @@ func (pool *Pool) HandlePlacement(now time.Duration, from topology.ShardID, mess
 			retainedUnits := max(message.TargetUnits, roundUnits(refillFactor*memberLowWaterSeconds*pool.requestedUnits.GetRate(now)))
 			pool.transferUnits(from, pool.Account.GetFree()-retainedUnits)
 		}
-		if pool.getUsedUnits() != 0 {
+		if pool.hasUnitsToReport() {
 			pool.sendMemberReport(now)
 		}
 	case protocol.PlacementMemberReport:

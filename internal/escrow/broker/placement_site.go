@@ -29,9 +29,25 @@ func (pool *Pool) isMemberReportDue(now time.Duration) bool {
 	return newUnits >= equalPart/8 && newUnits >= min(pool.placement.demand.GetUnits(now)/2, equalShare/32)
 }
 
+// hasUnitsToReport reports whether the broker's estimate can be wrong. With no used units, it may still have an earlier report.
+func (pool *Pool) hasUnitsToReport() bool {
+	return pool.getUsedUnits() != 0 || pool.Account.GetFree() > 0
+}
+
+// hasUnreportedReleases reports whether the broker counts a significant number of a member's free units as used.
+// No round would recall them.
+func (pool *Pool) hasUnreportedReleases() bool {
+	if pool.IsPrimary() || pool.placement.reportedUsedUnits == 0 || pool.Account.GetFree() < minRoundUnits || len(pool.tree.Cluster.Sites) == 1 {
+		return false
+	}
+	equalShare := pool.Account.GetKnownLimit() / int64(len(pool.tree.Cluster.Sites))
+	return pool.placement.reportedUsedUnits-pool.getUsedUnits() >= max(minRoundUnits, equalShare/32)
+}
+
 func (pool *Pool) sendMemberReport(now time.Duration) {
+	pool.placement.reportedUsedUnits = pool.getUsedUnits()
 	pool.sendPlacement(pool.primary, protocol.PlacementMessage{
-		Kind: protocol.PlacementMemberReport, Units: pool.getUsedUnits(), DemandUnits: pool.placement.takeNewDemand(now),
+		Kind: protocol.PlacementMemberReport, Units: pool.placement.reportedUsedUnits, DemandUnits: pool.placement.takeNewDemand(now),
 	})
 }
 

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
+)
+
+// grantAtMember makes a shard of site 0 that is not the broker fetch quantity units, and returns the grant's id.
+func (scenario *scenario) grantAtMember(quantity int64) string {
+	id := scenario.MakeHomedID(scenario.cluster.GetRankedShard(scenario.cluster.GetBroker(showPool, 0), 1))
+	scenario.expectCode(protocol.CodeOK, 0, makeGrant(id, quantity))
+	return id
+}
+
+// releaseAtMember places the pool in site 1. A member of site 0 then sells orderCount orders, whose refills report its
+// used units, and releases them all.
+func (scenario *scenario) releaseAtMember(orderCount int, quantity int64) {
+	scenario.expectCode(protocol.CodeOK, 0, scenario.makeSitePlacement("first", 0, 0, 1))
+	scenario.RunFor(placementTimeout)
+	var ids []string
+	for range orderCount {
+		ids = append(ids, scenario.grantAtMember(quantity))
+	}
+	scenario.RunFor(2 * placementTimeout)
+	for _, id := range ids {
+		scenario.expectCode(protocol.CodeOK, 0, makeRelease(id, "", 0))
+	}
+}
+
+func TestPlacementCallMovesUnitsReleasedAtMember(t *testing.T) {
+	t.Parallel()
+	for _, orderCount := range []int{1, 10, 100} {
+		t.Run(fmt.Sprintf("orderCount=%d", orderCount), func(t *testing.T) {
+			t.Parallel()
+			scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 60*int64(orderCount))
+			scenario.releaseAtMember(orderCount, 20)
+			scenario.expectCode(protocol.CodeOK, 0, scenario.makeSitePlacement("second", 0, 0, 1))
+			scenario.expectNoMessagesWhileIdle()
+			scenario.expectSitePercents(0, 100)
+			scenario.finish()
+		})
+	}
+}
+
+func TestDemandMovesUnitsReleasedAtMember(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 6000)
+	scenario.releaseAtMember(100, 20)
+	scenario.sellAtSite(1, 20*time.Millisecond, 15*time.Second)
+	scenario.expectNoMessagesWhileIdle()
+	scenario.expectSitePercents(0, 100)
+	scenario.finish()
+}
+
+func TestSitesRegainUnitsAfterOneLargeRequest(t *testing.T) {
+	t.Parallel()
+	const limit, quantity, siteCount = 60000, 24000, 5
+	for name, sendRequest := range map[string]func(*scenario){
+		"decrease": func(scenario *scenario) {
+			scenario.expectCode(protocol.CodeOK, 0, makeAdjustment(scenario.MakeID(0), -quantity))
+		},
+		"grant": func(scenario *scenario) { scenario.grantAtMember(quantity) },
+		"released grant": func(scenario *scenario) {
+			id := scenario.MakeID(0)
+			scenario.expectCode(protocol.CodeOK, 0, makeGrant(id, quantity))
+			scenario.expectCode(protocol.CodeOK, 0, makeRelease(id, "", 0))
+		},
+	} {
+		for _, percents := range [][]int64{nil, {10, 70, 10, 10, 0}} {
+			t.Run(fmt.Sprintf("%s/percents=%v", name, percents), func(t *testing.T) {
+				t.Parallel()
+				scenario := newScenario(t, Config{ShardCounts: slices.Repeat([]int{3}, siteCount)}, limit)
+				if percents != nil {
+					scenario.expectCode(protocol.CodeOK, 0, scenario.makeSitePlacement("placement", 0, percents...))
+				}
+				scenario.RunFor(placementTimeout)
+				sendRequest(scenario)
+				scenario.RunFor(placementTimeout)
+				scenario.expectNoMessagesWhileIdle()
+				if percents != nil {
+					scenario.expectSitePercents(percents...)
+				} else {
+					units, reserve := scenario.listSiteUnits(), scenario.GetTotals(showPool).GetUnallocated()/siteCount/10
+					scenario.require(slices.Min(units) >= reserve, "siteUnits=%v, expected at least reserve=%d in each site", units, reserve)
+				}
+				scenario.finish()
+			})
+		}
+	}
+}
+
+// See journal/bug-parent-ignores-placement-of-children.md.
+func TestKnownBugCutOffSiteSellsItsPlacedChild(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "rights_unreachable", func(t *testing.T) {
+		const child = "section"
+		scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
+		scenario.expectCode(protocol.CodeOK, 0, makeChild(child, showPool, 6000))
+		scenario.expectCode(protocol.CodeOK, 0, makePlacement(child, "placement", scenario.cluster.GetBroker(child, 0), 9, 1))
+		scenario.RunFor(placementTimeout)
+		scenario.Partition(scenario.ListSiteNodes(0))
+		scenario.RunFor(placementTimeout)
+		call := scenario.submitAtHome(makePoolGrant(scenario.MakeID(0), child, 5000), nil)
+		scenario.WaitForResponses(call)
+		scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected a grant", call)
+	})
+}
