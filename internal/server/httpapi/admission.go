@@ -55,7 +55,7 @@ func scanClass(text []byte) admission.Class {
 // rejected the request.
 func (front *Frontend) AdmitRequest(exchange *Exchange, route *Route) bool {
 	if route.Pattern != batchPath {
-		return front.WaitForAdmission(exchange, route.class) && front.ReadBody(exchange)
+		return front.WaitForRouteAdmission(exchange, route) && front.ReadBody(exchange)
 	}
 	if !front.ReadBody(exchange) {
 		return false
@@ -67,6 +67,17 @@ func (front *Frontend) AdmitRequest(exchange *Exchange, route *Route) bool {
 		return false
 	}
 	return front.WaitForAdmission(exchange, class)
+}
+
+// WaitForRouteAdmission is WaitForAdmission with route.class, except that /healthz is served after admission.MaxWait too.
+// An orchestrator restarts a process whose liveness probe fails, which would worsen the overload.
+func (front *Frontend) WaitForRouteAdmission(exchange *Exchange, route *Route) bool {
+	if route.Pattern != "/healthz" {
+		return front.WaitForAdmission(exchange, route.class)
+	}
+	exchange.hasPassedQueue = true
+	front.queue.Admit(route.class)
+	return true
 }
 
 // WaitForAdmission waits for the turn of a request, or rejects it and returns false.

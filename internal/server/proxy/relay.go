@@ -12,7 +12,6 @@ import (
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
-	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
@@ -114,7 +113,7 @@ func (relay *relay) admitCaller(exchange *httpapi.Exchange, route *httpapi.Route
 	case originErr != nil && !route.IsHealthCheck():
 		relay.Reject(exchange, httpapi.ProblemForbidden, originErr.Error())
 	case route.IsHealthCheck() || route.Pattern == "/metrics":
-		if !relay.WaitForAdmission(exchange, admission.ClassControl) {
+		if !relay.WaitForRouteAdmission(exchange, route) {
 			break
 		}
 		httpapi.DiscardBody(exchange.GetRequestCtx()) // The adaptor would buffer a body of any size.

@@ -1,0 +1,15 @@
+package httpapi
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/base/admission"
+)
+
+func TestLivenessProbeSucceedsWhileEveryClassIsShed(t *testing.T) {
+	fixture := startFixture(t, respondWithSuccess)
+	fixture.server.queue = admission.NewQueue(func(admission.Class) int { return 0 }, func() {})
+	fixture.sendCall("GET /healthz", "").assertContains(t, http.StatusOK, `"status":"ok"`)
+	fixture.sendCall("GET /readyz", "").assertContains(t, http.StatusServiceUnavailable, "overloaded")
+}
