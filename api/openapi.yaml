@@ -4,9 +4,11 @@ info:
   version: "1"
   description: |
     Grants units of fixed pools without ever exceeding a pool's limit. Any node accepts any request.
-    A request with an id may be repeated freely: it gets the original status and a byte-identical body.
+    A request with an id may be repeated freely: it gets the original status and a byte-identical body, until its pool is deleted.
+    A 423 or a 503 is no outcome, so its repeat can succeed.
     Bodies are read as JSON whatever their Content-Type, and hold at most 1 MiB.
     On /v1 paths, an unknown, repeated or malformed query parameter or body member is 400.
+    So is a write with If-Match, If-None-Match or If-Unmodified-Since.
     A null member counts as omitted, except in a release: a null quantity beside an id, or a null pool without a quantity member, is 400.
   license: {name: Apache-2.0, url: "https://www.apache.org/licenses/LICENSE-2.0"}
 servers:
@@ -499,9 +501,9 @@ paths:
     get:
       operationId: readEvents
       summary: Read one site's event feed (role read)
-      description: Following next_cursor yields every committed event of the site's undeleted pools exactly once, in order for each grant.
+      description: Following next_cursor yields every committed event of the site exactly once, in order for each grant. A deleted pool's events stay for event_retention, and are then replaced by purged.
       parameters:
-        - {name: site, in: query, description: The default is the node's own site., schema: {type: string}}
+        - {name: site, in: query, description: "The default is the node's own site, or that of a proxy's first URL.", schema: {type: string}}
         - {name: cursor, in: query, description: "The previous page's next_cursor, or now for the end of the feed. Without it the feed starts at its beginning.", schema: {type: string}}
         - {name: limit, in: query, description: The most events in the page., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: wait_ms, in: query, description: How long to wait for a first event., schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
@@ -613,13 +615,13 @@ paths:
                       required: [shard, problem]
                       properties: {shard: {type: string}, problem: {type: string}}
         "503":
-          description: not_ready, while the node starts or stops.
+          description: not_ready while the node starts or stops, or unavailable while it is overloaded.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/cluster/recovery:
     post:
       operationId: runRecoveryStep
-      summary: Run one step of `escrowd cluster recover` or `escrowd cluster settle` (role admin)
+      summary: Run one step of `escrowd cluster recover`, `settle` or `backup` (role admin)
       description: The bodies are private to those commands, and may change with each release.
       requestBody:
         required: true
@@ -628,6 +630,7 @@ paths:
         "200":
           description: The step's result.
           content: {application/vnd.msgpack: {schema: {type: string, format: binary}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /v1/cluster/finalize-upgrade:
     post:
@@ -656,6 +659,7 @@ paths:
       responses:
         "204": {description: "This replica waits at most another second, for its witnesses. Other replicas of the shard may need a vouch too."}
         "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /metrics:
     get:
@@ -663,11 +667,12 @@ paths:
       summary: Prometheus metrics (role read)
       responses:
         "200": {description: The metrics., content: {text/plain: {}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /healthz:
     get:
       operationId: getHealth
-      summary: Liveness
+      summary: Liveness. It is never refused as overloaded
       security: []
       responses:
         "200": {$ref: "#/components/responses/Healthy"}
@@ -686,6 +691,7 @@ paths:
       security: []
       responses:
         "200": {description: The API description., content: {application/yaml: {}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /:
     get:
       operationId: getDashboard
@@ -693,6 +699,7 @@ paths:
       security: []
       responses:
         "200": {description: An HTML page., content: {text/html: {}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /assets/{file}:
     get:
       operationId: getAsset
@@ -702,12 +709,14 @@ paths:
       responses:
         "200": {description: The file., content: {"*/*": {}}}
         "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /dashboard/overview:
     get:
       operationId: getOverview
       summary: The reports of all nodes, combined (role read)
       responses:
         "200": {$ref: "#/components/responses/DashboardData"}
+        "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /dashboard/pools:
     get:
@@ -718,6 +727,7 @@ paths:
         - {name: page, in: query, schema: {type: integer, minimum: 0}}
       responses:
         "200": {$ref: "#/components/responses/DashboardData"}
+        "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /dashboard/report:
     get:
@@ -725,6 +735,7 @@ paths:
       summary: This node's counters and links (role read)
       responses:
         "200": {$ref: "#/components/responses/DashboardData"}
+        "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /proxy/1/pool-changes:
     get:
@@ -735,6 +746,7 @@ paths:
           description: Input of escrowd proxy. Any release may replace this route.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         "204": {description: The request has no position. Its token may read all pools.}
+        "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
   /dashboard/faults:
     post:
@@ -754,6 +766,7 @@ paths:
                 sites: {type: array, items: {type: string}}
       responses:
         "204": {description: The fault is in force.}
+        "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
 components:
   securitySchemes:
@@ -775,7 +788,7 @@ components:
   headers:
     ETag: {description: "A hash of the uncompressed body, the same at every node and proxy.", schema: {type: string}}
     Replayed: {description: Present if the answer was saved by an earlier request., schema: {type: boolean}}
-    GrantState: {description: "The current state, beside a replayed grant, confirm or extension.", schema: {$ref: "#/components/schemas/CurrentState"}}
+    GrantState: {description: "The current state, beside a replayed grant, confirm, extension or amendment.", schema: {$ref: "#/components/schemas/CurrentState"}}
   responses:
     NotModified:
       description: The body would equal the one that If-None-Match names.
@@ -797,7 +810,7 @@ components:
       headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Conflict:
-      description: sold_out, cancelled, expired, released, confirmed, pool_exists, pool_deleted, pool_in_use, upgrade_incomplete or vouch_refused.
+      description: sold_out, cancelled, expired, released, confirmed, held, pool_exists, pool_deleted, pool_in_use, upgrade_incomplete or vouch_refused.
       headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}, Escrowd-Grant-State: {$ref: "#/components/headers/GrantState"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     SaleResult:
@@ -822,7 +835,9 @@ components:
       headers: {Retry-After: {required: true, schema: {type: integer}}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Rejected:
-      description: invalid_request (400), unauthorized (401), forbidden (403), request_timeout (408) or too_large (413, 431). Nothing is saved.
+      description: >-
+        invalid_request (400), unauthorized (401), forbidden (403), request_timeout (408) or too_large (413, 431). Nothing is saved,
+        except the 400 of an excessive raise, or of a release from a pool that its grant lacks.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Name:
@@ -907,7 +922,7 @@ components:
         pending_sites:
           type: array
           items: {type: string}
-          description: Only for a deletion, open or close that is saved. These sites apply it once they are reachable.
+          description: Only for a deletion, open, close, schedule or placement that is saved. These sites apply it once they are reachable.
         detail: {type: string}
     Decision:
       type: object
@@ -1039,14 +1054,14 @@ components:
         open: {type: boolean}
         opens_at: {type: string, format: date-time, description: Absent once a call has opened or closed the pool.}
         windows: {$ref: "#/components/schemas/Windows"}
-        complete: {type: boolean, description: False if some shards' figures are missing or old.}
+        complete: {type: boolean, description: "False if some shards' figures are missing or old, and between a recovery and its settlement."}
     Event:
       type: object
       additionalProperties: false
       required: [event_id, change_id, type, time, pool, quantity]
       properties:
         event_id: {type: string, description: Unique in the cluster.}
-        change_id: {type: string, description: "Shared by the events of one change, such as those of a cart's items."}
+        change_id: {type: string, description: "Shared by the events of one change, such as those of a cart's items. A change can have a second event after a split or a settlement."}
         type:
           type: string
           enum: [granted, held, confirmed, extended, amended, released, expired, cancelled,
@@ -1076,7 +1091,7 @@ components:
         free: {type: integer, format: int64}
         in_flight: {type: integer, format: int64}
         quarantined: {type: integer, format: int64, description: "The units that retired shards may have sold; negative if they had freed or added units that others hold. Absent if 0."}
-        complete: {type: boolean, description: "Every shard answered, no release that a cut interrupted is unsettled, and rights did not move too fast for a consistent reading."}
+        complete: {type: boolean, description: "Every shard answered, no release that a cut interrupted is unsettled, and rights did not move too fast for a consistent reading. Before a settlement it also needs quarantined units."}
         balanced: {type: boolean, description: "Complete, free + in_flight + allocated + quarantined = limit with no negative term, and no shard has received more than was sent to it."}
         shards:
           description: Only in the audit of a single pool.

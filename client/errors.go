@@ -13,7 +13,7 @@ type Error struct {
 	// Reason is set if Code is "unavailable".
 	Reason string `json:"reason,omitempty"`
 	Detail string `json:"detail"`
-	// PendingSites names the sites that have not yet applied a saved deletion, open or close.
+	// PendingSites names the sites that have not yet applied a saved deletion, open, close, schedule or placement.
 	PendingSites []string `json:"pending_sites,omitempty"`
 	// Pool names the one of several pools that made a call fail, such as an item of a cart or a parent.
 	Pool string `json:"pool,omitempty"`
@@ -54,7 +54,8 @@ var (
 	ErrPoolDeleted = &Error{Code: "pool_deleted"}
 	// ErrPoolInUse means that the pool has allocated units, or children.
 	ErrPoolInUse = &Error{Code: "pool_in_use"}
-	// ErrInvalidRequest means that a parameter is invalid. It is saved only for an excessive raise of a limit.
+	// ErrInvalidRequest means that a parameter is invalid. It is saved only for an excessive raise of a limit,
+	// and for a release from a pool that its grant lacks.
 	ErrInvalidRequest = &Error{Code: "invalid_request"}
 	// ErrUnauthorized means that the token is missing or unknown.
 	ErrUnauthorized = &Error{Code: "unauthorized"}

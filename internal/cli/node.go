@@ -24,7 +24,8 @@ Keep it running until it holds no replica; until then, stopping it is one failur
 	undrainRisk = `The node may receive replicas again, which loads its site's disks and network while they are copied.`
 	replaceRisk = `The node keeps its name and its votes, and gets addresses on HOST. Start it there on its old data
 directory if that survives, and otherwise on an empty one. The old machine must stay off. With replicas=1, or if
-two voters of a shard move at once, copies of their directories need "escrowd cluster vouch".`
+two voters of a shard move at once, copies of their directories need "escrowd cluster vouch". On another
+machine that needs a response from every voter, and from the shard's witnesses.`
 )
 
 func newNodeCommand() *cobra.Command {
