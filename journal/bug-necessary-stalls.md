@@ -48,3 +48,18 @@ the first ones, and the damaged blocks held the only reports of that. Every node
 
 Two voters are drained during a power loss, and the spares stay down. Or they were drained and replaced during a cut, the spares sold, and the voters start on snapshots. The running nodes see the same, and the second
 execution [lost grants](bug-former-voters-after-a-cut.md).
+
+## Destroyed machines
+
+Two of a shard's machines, or a whole site, are destroyed. Or they are only cut off, and keep selling their rights, as they must. Every other node sees the same for any length of time, so a reclamation by a timeout
+oversells in the second execution. Only an operator can know which it is, and says so by a [settlement](settlement.md).
+
+A deletion or a close must stop every shard that may sell, an added shard must be known to each one that proves `sold_out`, a removed node may be the shard's witness, and a silent node may run the old release.
+So these wait too. The runbook's test `TestTwoDeadMachinesAfterAnAttemptToRemoveThem` shows the refused removal and the recovery.
+
+## A stopped broker of a sold-out pool
+
+A pool is sold out, and its broker in a site loses its quorum or is cut off. Or the broker, once its lease to the other shards has ended, applies and acknowledges a release, and then becomes unreachable.
+The other shards see the same, and in the second execution the pool has a free unit. `sold_out` would be false there, so both get `503 rights_unreachable`.
+
+A lease without an end would allow the refusal, but no release could then finish during a cut. `TestKnownBugSoldOutPoolRefusesBesideStoppedBroker` shows the `503`.

@@ -1,7 +1,7 @@
 # Losses that no node can notice
 
 A model that analysed the known losses gave these arguments, and the model that wrote the recovery rules checked them. Each row has two executions in which every node sees the same.
-The first must keep selling. Each has an expected failure in `internal/testing/sim/recovery_known_bugs_test.go`.
+The first must keep selling. The first five have expected failures in `internal/testing/sim/recovery_known_bugs_test.go`.
 
 | Case | Correct execution | Faulty execution |
 | --- | --- | --- |
@@ -23,8 +23,8 @@ The first must keep selling. Each has an expected failure in `internal/testing/s
 | A record of a clean stop | Neither execution has one |
 | Polling again after a jump of the wall clock | The run id and the watermark are rolled back too, so no voter can contradict them. A paused site would stall during a cut |
 | A vouch freezes the shard's units until the operator enters the true count | It avoids the oversell but not the loss, and is a new procedure |
-| Shipping record logs to another site | A new feature, which still loses the last outcomes |
+| [Shipping record logs to another site](off-site-copy.md) | It was built later, and still loses the last outcomes, unless each commit waits for it |
 
 **Tests**, in the order of the cases: `TestAssumptionVolumeRestoreAfterACut`, `TestAssumptionVolumeRestoreBesideAWipedAndALaggingVoter`,
 `TestAssumptionRevertedMoveOfASiteWithoutWitnesses`, `TestAssumptionRevertedMoveAfterAVouch`, `TestAssumptionMemorySnapshotBesideALaggingVoter`,
-`TestKnownBugVouchAfterTwoDeadMachines` and `TestKnownBugDestroyedSiteLosesItsOutcomes`.
+and for the last two, which now end in a [recovery](bug-necessary-stalls.md#destroyed-machines), `TestVouchCountsNoEmptyDisk` and `TestSiteThatWasCutOffIsRecoveredAndSettled`.
