@@ -1,6 +1,6 @@
 # An id was granted again after its confirm had got `409 expired`
 
-**Found by** a model that saw it once, and left it as a lead.
+**Found by** a model that saw it once.
 
 **Symptom.** After the pool's deletion another pool granted the id, although the API says that it stays closed. A delayed copy of the refused confirm would have confirmed the new hold.
 

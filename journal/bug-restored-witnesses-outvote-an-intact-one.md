@@ -12,7 +12,7 @@ The twin that excused it, a power loss with one dead witness, proves that the sh
 The rule only prolongs a wait, and needs no new message. It asks for a response and not for a record, so a cluster whose machines all run never needs an operator because of it.
 The same rule ends the losses after [a missed drain](bug-undrained-witnesses-confirm.md), [in a grown cluster](bug-first-site-ignores-added-site.md) and [after a replacement](bug-former-voters-after-a-cut.md).
 
-**A rejected attempt: a vouch after every power loss.** One condition, that a quorum without proof never ends its poll by itself, passed the cases of all four bugs, and also that of
+**A rejected attempt: a vouch after every power loss.** One condition, that a quorum without proof never ends its poll by itself, passed the reproductions of all four bugs, and also that of
 a site which is rolled back after it sold during a cut. But two reboots at once, a site's power loss and every reboot with `replicas = 1` then stop sales until an operator vouches, where they take 0.1 to 0.2 s now.
 That breaks the promise of progress under an ordinary fault with every machine up. It also makes the vouch a routine, and a vouch overrides the very witnesses that stop a rollback.
 

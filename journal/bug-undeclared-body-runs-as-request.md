@@ -1,6 +1,6 @@
 # The body of a rejected request ran as the next one
 
-**Found by** a model that tested clients, from an earlier lead.
+**Found by** a model that tested clients.
 
 **Symptom.** With `Transfer-Encoding: identity` on a `401`, a `404` or a health check, a release in the body took effect. It needed its own token.
 
