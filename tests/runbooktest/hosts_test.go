@@ -144,7 +144,7 @@ func (f *fixture) powerOn(names ...string) {
 
 // createSharedMemory gives the host at root an empty /dev/shm. Outside a tmpfs, its watermarks would prove nothing.
 func (f *fixture) createSharedMemory(root string) {
-	directory, err := os.MkdirTemp("/dev/shm", "escrowd-runbook-") //nolint:usetesting // It must be on a tmpfs.
+	directory, err := os.MkdirTemp("/dev/shm", "escrowd-runbook-")
 	f.requireNoError(err)
 	f.t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	f.requireNoError(errors.Join(os.Chmod(directory, os.ModeSticky|0o777), os.MkdirAll(root+"/dev", 0o755), os.Symlink(directory, root+"/dev/shm")))
