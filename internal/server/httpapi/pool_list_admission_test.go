@@ -1,26 +1,37 @@
 package httpapi
 
 import (
+	"log/slog"
 	"net/http"
 	"sync/atomic"
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
 func TestListThatWaitedForTheTableIsAdmittedAgain(t *testing.T) {
 	var hasReadShard atomic.Bool
-	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
+	cluster := apitest.NewCluster(2, "fra", "nyc")
+	listener := apitest.Listen(t, &cluster.Sites[0].Nodes[0])
+	server := NewServer(Config{Logger: slog.New(slog.DiscardHandler), Backend: &apitest.Backend{Cluster: cluster, Respond: func(request protocol.Request) protocol.Response {
 		hasReadShard.Store(true)
 		return respondWithSuccess(request)
-	})
+	}}})
 	// The first list starts the table's polling, so the overload begins while it waits.
-	fixture.server.queue = admission.NewQueue(func(admission.Class) int {
+	server.queue = admission.NewQueue(func(admission.Class) int {
 		if hasReadShard.Load() {
 			return 0
 		}
 		return 1
 	}, func() {})
-	fixture.sendCall("GET /v1/pools", "").assertContains(t, http.StatusServiceUnavailable, "overloaded")
+	apitest.Serve(t, server, listener)
+	client := &http.Client{Transport: &http.Transport{}}
+	defer client.CloseIdleConnections()
+	request := apitest.MakeRequest(t, "http://"+listener.Addr().String(), "GET /v1/pools", http.NoBody)
+	apitest.SendRequest(t, client, request).AssertContains(t, http.StatusServiceUnavailable, "overloaded")
+	if !hasReadShard.Load() {
+		t.Error("got hasReadShard=false: the list was refused before its wait")
+	}
 }

@@ -46,12 +46,12 @@ func newSiteLimiter(localLimit, remoteLimit int) *siteLimiter {
 
 // acquireSlot returns nil if the caller may send a call to site, and must then call releaseSlot.
 func (limiter *siteLimiter) acquireSlot(class admission.Class, site, localSite string, siteCount int) error {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
 	limit := limiter.localLimit
 	if site != localSite {
 		limit = limiter.remoteLimit / max(1, siteCount-1)
 	}
-	limiter.mutex.Lock()
-	defer limiter.mutex.Unlock()
 	if limiter.parkedSlots[site] == nil {
 		limiter.parkedSlots[site] = quota.NewTable[string](limit)
 	}

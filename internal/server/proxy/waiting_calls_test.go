@@ -36,7 +36,9 @@ func TestParkedCallsLeaveSlotsToOtherCalls(t *testing.T) {
 			}}, nil, listener)
 			proxy := startProxy(t, Config{Endpoints: []string{node.baseURL}, itemTimeout: 2 * time.Minute})
 			limiter := proxy.proxy.callLimiter
+			limiter.mutex.Lock()
 			limiter.localLimit = limit
+			limiter.mutex.Unlock()
 			countParkedCalls := func() int {
 				limiter.mutex.Lock()
 				defer limiter.mutex.Unlock()
