@@ -22,3 +22,5 @@ Machines with the same id or none, and a directory that this build has never run
 **Cost.** One small file, which earlier builds ignore. If a whole cluster is copied to new machines and the originals are gone, it needs a recovery and a settlement instead of a vouch.
 
 **Tests.** `TestVouchForAMovedDiskSkipsNoVoter` and `TestVouchForMovedCopiesNeedsAWitness` fail under `vouch_ignores_move`, with a second leader in a term.
+
+The container image has no machine id, and the documented `docker run` at first mounted none. It now mounts the host's, which `TestContainers` checks.

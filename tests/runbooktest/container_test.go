@@ -23,7 +23,7 @@ func TestContainers(t *testing.T) {
 	f.requireResult(f.runShell(fmt.Sprintf("set -a\n%s\nmkdir $HOST_ROOTS\ncd %q\n%s", goEnvironment, f.repository, build)), 0)
 	for _, suffix := range initialHosts {
 		f.createSharedMemory(f.getHostPath(f.network + suffix))
-		f.requireResult(f.runShell(fmt.Sprintf("mkdir -p -m 1777 $HOST_ROOTS/127.0.%s/etc; ssh 127.0.%[1]s '%s'", suffix, prepare)), 0)
+		f.requireResult(f.runShell(fmt.Sprintf("mkdir -p -m 1777 $HOST_ROOTS/127.0.%s/etc; echo %[1]s >$HOST_ROOTS/127.0.%[1]s/etc/machine-id; ssh 127.0.%[1]s '%s'", suffix, prepare)), 0)
 	}
 	f.requireResult(f.runAsOperator(start), 0)
 	f.runBlock("First start", `"granted"`)
@@ -35,4 +35,5 @@ func TestContainers(t *testing.T) {
 	f.requireResult(f.runShell(fmt.Sprintf("grep Uid /proc/%d/status", f.findProcess("fra-0").Pid)), 0, "Uid: 65532")
 	_, err = os.Stat(fmt.Sprintf("/proc/%d/root/etc/ssl/certs/ca-certificates.crt", f.findProcess("fra-0").Pid))
 	f.requireNoError(err) // Go reads the system's authorities from this file.
+	f.requireResult(f.runShell(fmt.Sprintf("test -s /proc/%d/root/etc/machine-id", f.findProcess("fra-0").Pid)), 0) // It reveals a move.
 }

@@ -56,7 +56,7 @@ run_container() {
     for volume in "${volumes[@]}"; do
       IFS=: read -r source target mode <<<"$volume"
       [[ $source == /* ]] || cp -a "$root$target" "$source" # A new named volume is a copy of the image's directory.
-      mkdir -p "$root$target"
+      if [[ -f $PWD/$source ]]; then touch "$root$target"; else mkdir -p "$root$target"; fi
       echo "mount --bind -o ${mode:-rw} $PWD/$source $root$target"
     done
     echo "exec unshare --root $root --setuid $(cut -d: -f1 "$image/USER") --setgid $(cut -d: -f2 "$image/USER") $(cat "$image/ENTRYPOINT") ${*:2}"
