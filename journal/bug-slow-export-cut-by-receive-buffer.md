@@ -7,9 +7,10 @@
 **Cause.** The intermediary's receive buffer grows to megabytes, and the kernel reopens its TCP window only in large steps. The node therefore saw no progress.
 
 **Fix.** The export connections of the Go client, and so of the proxy, have a fixed receive buffer, as have those of the shipped HAProxy to its nodes. nginx 1.22 has no such setting, so it now reads an export at full speed into a temporary file.
+HAProxy cut 22 of 40 such readers. A receive buffer of 32 KiB still cut 4, and one of 16 KiB with half the former send buffer cut none, in one run each.
 A longer timeout at the node was rejected on paper: it would have to cover a buffer of 32 MB, and a reader that has stopped would keep its export for hours.
 
-**Cost.** An export moves at most 64 KiB per round trip between the client and its node. nginx needs up to 1 GiB of temporary space per slow export.
+**Cost.** An export moves at most 64 KiB per round trip between the client and its node. nginx needs up to 1 GiB of temporary space per slow export. HAProxy's smaller buffers limit every response to 64 KiB per round trip to the caller, and 32 KiB per round trip to the node.
 
 **Still open.** nginx's TCP passthrough, and the part of an export beyond 1 GiB, keep the large buffer.
 
