@@ -16,7 +16,11 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/config"
 )
 
-const followWaitTime = 10 * time.Second
+const (
+	followWaitTime = 10 * time.Second
+	// shardCheckTimeout bounds the delay that checkShardsRespond adds to --timeout.
+	shardCheckTimeout = 3 * time.Second
+)
 
 type eventPrinter struct {
 	flags       *remoteFlags
@@ -58,7 +62,7 @@ func (printer *eventPrinter) printEvents(_ context.Context, remote *remote, _ []
 		if page.Complete || len(page.Events) == printer.query.Limit { // The other shards' events are no progress of a stopped one.
 			progressAt = time.Now()
 		} else if err == nil && time.Since(progressAt) >= printer.flags.timeout {
-			err, progressAt = errIncomplete, time.Now()
+			err, progressAt = printer.checkShardsRespond(remote, &page), time.Now()
 		}
 		switch printer.query.Cursor = page.NextCursor; {
 		case printer.isFollowing && remote.command.Context().Err() != nil:
@@ -71,6 +75,20 @@ func (printer *eventPrinter) printEvents(_ context.Context, remote *remote, _ []
 			printer.query.WaitTime = time.Second // Paces the retries.
 		}
 	}
+}
+
+// checkShardsRespond returns errIncomplete unless the incomplete page has advanced the cursor, and every shard of the site
+// responds. Such a page has ended while it skipped refusals, or events outside the token's scope.
+func (printer *eventPrinter) checkShardsRespond(remote *remote, page *client.EventPage) error {
+	if page.NextCursor == printer.query.Cursor {
+		return errIncomplete
+	}
+	ctx, cancel := context.WithTimeout(remote.command.Context(), shardCheckTimeout)
+	defer cancel()
+	if endPage, err := remote.ReadEvents(ctx, client.EventQuery{Site: printer.query.Site, Cursor: api.CursorNow, Limit: 1}); err != nil || !endPage.Complete {
+		return errIncomplete
+	}
+	return nil
 }
 
 func (printer *eventPrinter) loadCursor() error {
