@@ -95,7 +95,7 @@ func createAddedShards(ctx context.Context, remote *remote, cluster client.Clust
 	}
 }
 
-// waitForInitialShards returns the initial shards that do not serve, once there are none or ctx has ended.
+// waitForInitialShards returns the initial shards that neither serve nor are being recovered, once there are none or ctx has ended.
 func waitForInitialShards(ctx context.Context, remote *remote, isAdded map[string]bool) (status client.BootstrapStatus, err error) {
 	for {
 		cluster, err := remote.GetClusterStatus(ctx)
@@ -104,7 +104,9 @@ func waitForInitialShards(ctx context.Context, remote *remote, isAdded map[strin
 		}
 		status.Pending = nil
 		for _, shard := range cluster.Shards {
-			if !shard.IsServing() && !isAdded[shard.Name] {
+			// A new incarnation inherits its records only once its recovery's added shards have started, and those may need an uncreated registrar.
+			isRecovering := shard.Incarnation > 0 && !shard.LeaderMissing
+			if !shard.IsServing() && !isRecovering && !isAdded[shard.Name] {
 				status.Pending = append(status.Pending, api.PendingShard{Shard: shard.Name, Problem: shard.State})
 			}
 		}
