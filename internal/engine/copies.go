@@ -13,7 +13,10 @@ import (
 func (engine *Engine) openCopies() (err error) {
 	config := &engine.config
 	engine.copyConfig = offsite.Config{
-		Storage: offsite.Storage{FS: config.FS, Executor: config.Executor, Retention: ledger.Retention{}, SegmentSize: config.Tuning.RecordSegmentBytes},
+		Storage: offsite.Storage{
+			FS: config.FS, Executor: config.Executor, Retention: ledger.Retention{}, SegmentSize: config.Tuning.RecordSegmentBytes,
+			GetReplicaReserve: engine.replicas.GetSpaceReserve,
+		},
 		Cluster: config.Cluster, Node: config.Node, Logger: config.Logger, ChunkBytes: config.Tuning.ChunkBytes,
 		Send: func(to topology.NodeID, message protocol.CopyMessage) {
 			packet := engine.packets.getPacket(to)

@@ -70,7 +70,8 @@ func (expiries *expiryScheduler) saveClock() {
 }
 
 func (expiries *expiryScheduler) getClockSaveDeadline() time.Duration {
-	if expiries.ledger.CountHolds() > 0 {
+	// At that level no hold expires, and the saves alone would fill the disks.
+	if expiries.ledger.CountHolds() > 0 && expiries.Log.GetSpaceLevel() < protocol.SpaceRefusesCompletions {
 		return expiries.clockSavedAt + clockSaveInterval
 	}
 	if _, hasRetention := expiries.ledger.GetOldestPurgeTime(); hasRetention {

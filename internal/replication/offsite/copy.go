@@ -22,6 +22,8 @@ type Storage struct {
 	SegmentSize int64
 	// IsBackup makes every sync a checkpoint, after which no damage can pass for a torn write. It also reserves no space for replicas.
 	IsBackup bool
+	// GetReplicaReserve, unless it is nil, returns the free bytes below which the node's replicas refuse writes.
+	GetReplicaReserve func() int64
 }
 
 // Copy is a prefix of a shard's record log. It only grows, and after a crash it ends with a whole batch.
@@ -196,6 +198,10 @@ func (c *Copy) startWrite() {
 func (c *Copy) writeCheckpoint(state protocol.StoredCopy, done func(error)) {
 	c.needsCheckpoint, c.journalSize = false, 0
 	saved := savedState{state, c.completeAtMillis}
+	var replicaReserveBytes uint64
+	if c.storage.GetReplicaReserve != nil {
+		replicaReserveBytes = uint64(c.storage.GetReplicaReserve())
+	}
 	c.records.Sync(func(err error) {
 		if err != nil {
 			done(err)
@@ -205,7 +211,7 @@ func (c *Copy) writeCheckpoint(state protocol.StoredCopy, done func(error)) {
 			if err := writeState(c.storage.FS, saved); err != nil || c.storage.IsBackup {
 				return err
 			}
-			return checkSpace(c.storage.FS)
+			return checkSpace(c.storage.FS, replicaReserveBytes)
 		}, done)
 	})
 }

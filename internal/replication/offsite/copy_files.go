@@ -23,7 +23,7 @@ const (
 	freedSuffix   = ".freed"
 
 	sizeFieldBytes = 4
-	// A copy leaves 1/spaceReserveDivisor of the disk, up to maxSpaceReserve, to the node's own replicas.
+	// A copy leaves 1/spaceReserveDivisor of the disk, up to maxSpaceReserve, to the node's own replicas, in addition to their reserve.
 	spaceReserveDivisor = 10
 	maxSpaceReserve     = 1 << 30
 )
@@ -92,9 +92,9 @@ func removeFiles(fs disk.FS, id protocol.CopyID) error {
 	return remove(stateSuffix)
 }
 
-func checkSpace(fs disk.FS) error {
+func checkSpace(fs disk.FS, replicaReserveBytes uint64) error {
 	sizeBytes, availableBytes, err := fs.MeasureSpace()
-	if reserveBytes := min(sizeBytes/spaceReserveDivisor, maxSpaceReserve); err == nil && availableBytes < reserveBytes {
+	if reserveBytes := replicaReserveBytes + min(sizeBytes/spaceReserveDivisor, maxSpaceReserve); err == nil && availableBytes < reserveBytes {
 		return fmt.Errorf("availableBytes=%d is below reserveBytes=%d: %w", availableBytes, reserveBytes, syscall.ENOSPC)
 	}
 	return err

@@ -88,7 +88,7 @@ func (m *ReplicaManager) advanceCheckpoints() {
 		}
 	}
 	if m.log.checkpointSegment == 0 {
-		if !m.isCheckpointDue(rowBytes) || !m.log.wal.PrepareRotation() {
+		if !m.isCheckpointDue(rowBytes) || !m.hasSpaceForCheckpointRound() || !m.log.wal.PrepareRotation() {
 			return
 		}
 		m.log.wal.Rotate()
@@ -127,8 +127,7 @@ func (m *ReplicaManager) isCheckpointDue(rowBytes int) bool {
 	}
 	diskBytes, recordBytes := int(m.log.wal.GetSize()), m.log.appendedOffset-m.log.checkpointOffset
 	if int64(diskBytes) >= m.space.headroomBytes && diskBytes >= m.config.Tuning.CheckpointBytes/segmentsPerCheckpoint {
-		// On a filling disk, the WAL's space matters more than the amortization.
-		return !slices.ContainsFunc(m.replicas, func(r *replica) bool { return !r.hasSpaceForCheckpoint() })
+		return true // On a filling disk, the WAL's space matters more than the amortization.
 	}
 	return diskBytes >= threshold && max(recordBytes, diskBytes/paddingCostDivisor) >= checkpointAmortization*rowBytes
 }

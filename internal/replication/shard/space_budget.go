@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -127,6 +128,11 @@ func (m *ReplicaManager) updateSpaceBudget(sizeBytes, availableBytes int64) {
 	m.log.wal.SetLowSpace(m.space.headroomBytes < spareSegmentFactor*checkpointBytes)
 }
 
+// GetSpaceReserve returns the free bytes below which the node's level exceeds protocol.SpaceSufficient, or 0 without a budget.
+func (m *ReplicaManager) GetSpaceReserve() int64 {
+	return m.space.availableBytes - m.space.headroomBytes
+}
+
 // getCheckpointMargin returns the space that a checkpoint must leave to the WAL. A small one needs little, so that it can
 // still free the WAL of a nearly full disk.
 func (r *replica) getCheckpointMargin() int64 {
@@ -135,7 +141,17 @@ func (r *replica) getCheckpointMargin() int64 {
 
 // hasSpaceForCheckpoint uses the last measurement.
 func (r *replica) hasSpaceForCheckpoint() bool {
-	return r.manager.space.availableBytes >= r.checkpointer.currentRowBytes+r.getCheckpointMargin()
+	return r.manager.space.availableBytes >= r.getCheckpointRequirement()
+}
+
+func (r *replica) getCheckpointRequirement() int64 {
+	return r.checkpointer.currentRowBytes + r.getCheckpointMargin()
+}
+
+// hasSpaceForCheckpointRound includes the WAL segment that a round starts with, whose failed allocation would stop the node.
+func (m *ReplicaManager) hasSpaceForCheckpointRound() bool {
+	availableBytes := m.space.availableBytes - m.log.wal.GetRotationSize()
+	return !slices.ContainsFunc(m.replicas, func(r *replica) bool { return availableBytes < r.getCheckpointRequirement() })
 }
 
 // checkpointFS fails the writes of a checkpoint before they take the space of the WAL and the record logs.

@@ -164,6 +164,14 @@ func (w *WAL) PrepareRotation() bool {
 	return true
 }
 
+// GetRotationSize returns the bytes that PrepareRotation would still allocate.
+func (w *WAL) GetRotationSize() int64 {
+	if w.segments[len(w.segments)-1].number >= cmp.Or(w.requestedSegment, w.appendSegment+1) {
+		return 0
+	}
+	return w.getNextSegmentSize() - w.filling.filledSize
+}
+
 // Rotate ensures that GetSegment holds no record appended so far.
 func (w *WAL) Rotate() {
 	// Recovery relies on the log having no empty segment before a used one.
