@@ -1,7 +1,7 @@
 package protocol
 
 // SpaceLevel says which writes a shard refuses with CodeOverloaded for lack of storage. Each level includes the lower ones. No level
-// refuses a replay or a deletion.
+// refuses a deletion, or a replay unless its hold is overdue.
 type SpaceLevel uint8
 
 // Replicas exchange these numbers.
