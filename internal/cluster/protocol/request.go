@@ -178,6 +178,8 @@ type Query struct {
 	Ancestors []string
 	// ReadsRelay makes SumsAllSites read the copy that the shard's node relays.
 	ReadsRelay bool
+	// SkipsUnfinishedReturns makes OperationListGrants omit the carts that it would wait for.
+	SkipsUnfinishedReturns bool
 }
 
 // Code is the result of a Request.

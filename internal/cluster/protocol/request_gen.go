@@ -1165,8 +1165,8 @@ func (z *PoolCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -1222,6 +1222,7 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Ancestors[za0004])
 	}
 	o = msgp.AppendBool(o, z.ReadsRelay)
+	o = msgp.AppendBool(o, z.SkipsUnfinishedReturns)
 	return
 }
 
@@ -1516,6 +1517,14 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SkipsUnfinishedReturns, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkipsUnfinishedReturns")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1554,7 +1563,7 @@ func (z *Query) Msgsize() (s int) {
 	for za0004 := range z.Ancestors {
 		s += msgp.StringPrefixSize + len(z.Ancestors[za0004])
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

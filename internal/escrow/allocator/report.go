@@ -80,7 +80,8 @@ func (reporter *reporter) executeListGrants(current *call) {
 		report.NextCursor = account.GetRow().LastGrantID
 	}
 	for current.partialPage = report; report.NextCursor != "" && len(report.Grants) < grantsPerPage; isLoaded = false {
-		if reporter.ledger.GetCartReleases()[report.NextCursor] != nil { // The record is partly returned.
+		isPartlyReturned := reporter.ledger.GetCartReleases()[report.NextCursor] != nil
+		if isPartlyReturned && !current.request.Query.SkipsUnfinishedReturns {
 			if len(report.Grants) > 0 {
 				break
 			}
@@ -98,9 +99,11 @@ func (reporter *reporter) executeListGrants(current *call) {
 			reporter.calls.completeWithCode(current, protocol.CodeInvalidRequest)
 			return
 		}
-		grant := record.DescribeItem(report.NextCursor, current.request.Pool)
+		if !isPartlyReturned {
+			report.Grants = append(report.Grants, record.DescribeItem(report.NextCursor, current.request.Pool))
+		}
 		item, _ := record.FindItem(current.request.Pool)
-		report.Grants, report.NextCursor = append(report.Grants, grant), item.PreviousGrantID
+		report.NextCursor = item.PreviousGrantID
 		if reporter.now.Monotonic-current.arrivedAt >= grantPageTimeout {
 			break
 		}

@@ -55,6 +55,20 @@ func (export *Export) addMissingShard(shard topology.ShardID) {
 	export.missingShards = append(export.missingShards, export.backend.GetCluster().FormatShard(shard))
 }
 
+// handleFailedPage reports the shard as missing. The page may only have waited for a cart's return, which can last as long as
+// another shard's outage, so a partial export continues without such carts until the shard fails again.
+func (export *Export) handleFailedPage(request protocol.Request) {
+	if request.Query.SkipsUnfinishedReturns {
+		return
+	}
+	export.addMissingShard(request.Query.Shard)
+	if export.allowPartial {
+		request = makeNextPageRequest(request, request.Query.Cursor)
+		request.Query.SkipsUnfinishedReturns = true
+		export.pending = append(export.pending, request)
+	}
+}
+
 // ReadGrants returns the next grants, which may be none. After the last ones it returns io.EOF, or
 // an error that names the missing shards.
 func (export *Export) ReadGrants() ([]protocol.Grant, error) {
@@ -66,12 +80,13 @@ func (export *Export) ReadGrants() ([]protocol.Grant, error) {
 	}
 	// Rounds double after a failure. Lost shards would otherwise silence the export for longer than its reader waits.
 	count := min(len(export.pending), exportShardCount<<export.failedRoundCount)
-	requests, missingCount := export.pending[:count], len(export.missingShards)
+	requests, hasFailure := export.pending[:count], false
 	export.pending = export.pending[count:]
 	var grants []protocol.Grant
 	for index, response := range executeWithin(export.backend, 2*remoteTimeout, requests...) {
 		if response.Code != protocol.CodeOK {
-			export.addMissingShard(requests[index].Query.Shard)
+			hasFailure = true
+			export.handleFailedPage(requests[index])
 			continue
 		}
 		grants = append(grants, response.Report.Grants...)
@@ -81,7 +96,7 @@ func (export *Export) ReadGrants() ([]protocol.Grant, error) {
 	}
 	if len(grants) > 0 {
 		export.failedRoundCount = 0
-	} else if len(export.missingShards) > missingCount {
+	} else if hasFailure {
 		export.failedRoundCount++
 	}
 	return grants, nil
