@@ -32,11 +32,15 @@ func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Rout
 		defer context.AfterFunc(relay.lifetime, cancel)()
 		defer watchCaller(exchange.GetSocket(), cancel)()
 	}
-	header := http.Header{httpapi.HeartbeatHeader: {"true"}}
+	header := http.Header{}
 	for _, name := range []string{"Accept", "Accept-Encoding", "If-None-Match", "Idempotency-Key"} {
 		if value := exchange.GetRequestCtx().Request.Header.Peek(name); len(value) > 0 {
 			header.Set(name, string(value))
 		}
+	}
+	if route.Pattern == "/v1/pools/{pool}/grants" {
+		header.Set(httpapi.HeartbeatHeader, "true")
+		header.Set("Accept-Encoding", "identity") // A balancer may compress, and heartbeats can be removed only from plain text.
 	}
 	timer := time.AfterFunc(relayTimeout+waitTime, cancel)
 	// The transport may still read the request body after an early response.
