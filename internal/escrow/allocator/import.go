@@ -15,6 +15,10 @@ func (settler *settler) applyImports(request *protocol.RecoveryRequest, report *
 		report.Problem = "a node of another release has forwarded the import; run the command and all nodes of its site with one release"
 		return nil
 	}
+	if !request.IsDryRun && settler.Log.GetSpaceLevel() >= protocol.SpaceRefusesCompletions {
+		report.Problem = "its voters have too little disk space for the import; grow their disks"
+		return nil
+	}
 	report.ImportVersion = protocol.ImportVersion
 	scratch, err := settler.ledger.NewScratch()
 	for index := 0; err == nil && index < len(request.Imports); index++ {
