@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
+)
+
+// See journal/bug-deletion-on-low-disk.md.
+func TestKnownBugDeletionFreesNothingWithoutSpaceForACheckpoint(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "while waiting until no compaction is pending", func(t *testing.T) {
+		s := startSiteOnVolumes(t, 100<<20)
+		s.putLargeRows(1 << 20)
+		for _, node := range s.nodes {
+			node.setAvailableBytes(100 << 10)
+		}
+		s.deleteWrites()
+		s.waitForCompactions()
+	})
+}
+
+// The other two voters are a quorum with space. See journal/bug-full-disks-stop-every-voter.md.
+func TestKnownBugVoterThatFillsItsDiskFirstExits(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "no space left on device", func(t *testing.T) {
+		const availableBytes, valueBytes = 1 << 20, 16 << 10
+		s := startSiteOnVolumes(t, 100<<20)
+		s.nodes[2].setAvailableBytes(availableBytes)
+		leader := s.findLeader(0)
+		for index := 0; index < 4*availableBytes/valueBytes && s.getSpaceLevel() < protocol.SpaceRefusesGrants; index++ {
+			leader.runOnLoop(leader.manager, func() {
+				leader.manager.findReplica(0).leadership.PutRecord(fmt.Sprint("grant-", index), make([]byte, valueBytes))
+			})
+			if s.runFor(tickInterval); s.nodes[2].measureAvailableBytes() == 0 {
+				s.nodes[2].fs.SetFaults(disk.Faults{SizeBytes: 1, DiskFull: true}) // SizeBytes alone fails no write.
+			}
+		}
+	})
+}
+
+// A compaction keeps the offsets, so nothing lowers the log's length. See journal/bug-format-limits-stop-nodes.md.
+func TestKnownBugShardAtTheEndOfItsRecordOffsetsRefusesGrants(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "refuses grants", func(t *testing.T) {
+		r := startSiteOnVolumes(t, 100<<20).findLeader(0).manager.findReplica(0)
+		r.state.recordLength = recordlog.MaxLength - 15<<30
+		if level := r.leadership.GetSpaceLevel(); level >= protocol.SpaceRefusesGrants {
+			t.Errorf("a shard with free disk space refuses grants: level=%d at recordLength=%d", level, r.state.recordLength)
+		}
+	})
+}

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/disaster"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+)
+
+// See journal/bug-outdated-node-final-responses.md.
+func TestKnownBugRestartedOutdatedNodeRefusesARemotelyDurableRepeat(t *testing.T) {
+	expectScenarioFailure(t, "expected a retryable code", []int{3}, func(scenario *scenario) {
+		const spare topology.NodeID = 3
+		scenario.AddSpare(0)
+		oldCluster := scenario.cluster
+		scenario.AddSite(3)
+		scenario.finishGrowth()
+		request := makeRemote(makeGrant(scenario.MakeID(0), 1))
+		scenario.expectCode(protocol.CodeOK, 0, request)
+		scenario.Partition([]topology.NodeID{spare})
+		scenario.restartNodesWith([]topology.NodeID{spare}, oldCluster)
+		scenario.RunFor(2 * time.Second)
+		repeat := scenario.submitOnce(spare, request)
+		scenario.require(repeat.Response.Code != protocol.CodeSingleSite, "the repeat of a granted id=%q got CodeSingleSite, expected a retryable code", request.ID)
+	})
+}
+
+// See journal/bug-uncreated-shard-blocks-settlement.md.
+func TestKnownBugUncreatedShardBlocksASettlementWithoutASurvivingRegistrar(t *testing.T) {
+	expectScenarioFailure(t, "settle: shard=s0/3: it does not respond", []int{3}, func(scenario *scenario) {
+		options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
+		scenario.require(scenario.updateBackup(disk.NewMemoryFS()).AddToOptions(scenario.cluster, &options) == nil, "the backup is unreadable")
+		scenario.AddShards(0, 1)
+		scenario.Destroy(initialVoters...)
+		scenario.startNodes(initialVoters)
+		scenario.restoreShards(options)
+	})
+}
+
+// See journal/bug-growth-and-removal-deadlock.md.
+func TestKnownBugDeadDrainedVoterBlocksTheCreationOfAnAddedShard(t *testing.T) {
+	expectScenarioFailure(t, "every added shard serves", []int{4, 3}, func(scenario *scenario) {
+		deadNode := scenario.cluster.GetPreferredLeader(scenario.AddShards(0, 3)[0])
+		scenario.Kill(deadNode)
+		scenario.Drain(deadNode)
+		scenario.finishGrowth()
+	})
+}
+
+func TestKnownBugBackupFailsForAnUncreatedShard(t *testing.T) {
+	expectScenarioFailure(t, "the backup is incomplete: shard=s0/3", []int{3}, func(scenario *scenario) {
+		scenario.AddShards(0, 1)
+		scenario.updateBackup(disk.NewMemoryFS())
+	})
+}

@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/disaster"
+	"github.com/escrowd/escrowd/internal/storage/disk"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
+)
+
+// See journal/bug-assumed-sale-of-returned-units.md.
+func TestKnownBugRaiseThatIsResentAfterAnAssumedSaleOversells(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "oversell: clients hold units>=110", func(t *testing.T) {
+		scenario, lostSite, otherSite := newCutOffSite(t, 2, true)
+		scenario.config.SkipsStateChecks = true
+		raise := makeAdjustment(scenario.MakeShardID(scenario.cluster.GetOrigin(showPool)), 10)
+		scenario.expectCode(protocol.CodeOK, lostSite, raise)
+		scenario.expectCode(protocol.CodeOK, lostSite, makeGrant(scenario.MakeID(lostSite), 40))
+		scenario.replaceSite(lostSite)
+		scenario.settle(disaster.SettleOptions{AssumesSold: true})
+		scenario.expectCode(protocol.CodeOK, otherSite, makeGrant(scenario.MakeID(otherSite), 60))
+		scenario.expectCode(protocol.CodeOK, lostSite, raise)
+		scenario.expectCode(protocol.CodeSoldOut, otherSite, makeGrant(scenario.MakeID(otherSite), 10))
+	})
+}
+
+// See journal/bug-settlement-applied-other-scopes-release.md.
+func TestKnownBugSettlementAppliesAnUnansweredCancelOfAnotherScope(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "has cancelled the grant", func(t *testing.T) {
+		scenario, lostSite, _ := newCutOffSite(t, 2, false)
+		grant := makeGrant(scenario.MakeID(lostSite), 2)
+		cancel := protocol.Request{Operation: protocol.OperationCancel, ID: grant.ID}
+		scenario.expectCode(protocol.CodeOK, lostSite, restrictToOtherPools(cancel))
+		line := scenario.recordWrite(lostSite, grant)
+		scenario.replaceSite(lostSite)
+		scenario.settle(makeFile(makeLine(cancel, nil), line))
+		order := scenario.readGrant(grant.ID)
+		scenario.require(order.Remaining == 2, "order=%+v: the settlement has cancelled the grant, expected remaining=2", order)
+	})
+}
+
+// See journal/bug-settlement-applied-other-scopes-release.md.
+func TestKnownBugSettlementClosesAnIDForEveryScope(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "-> cancelled", func(t *testing.T) {
+		scenario, lostSite, _ := newCutOffSite(t, 2, false)
+		cancel := protocol.Request{Operation: protocol.OperationCancel, ID: scenario.MakeID(lostSite)}
+		response := scenario.recordWrite(lostSite, restrictToOtherPools(cancel)).Response
+		scenario.replaceSite(lostSite)
+		scenario.settle(makeFile(makeLine(cancel, response)))
+		scenario.expectCode(protocol.CodeOK, lostSite, makeGrant(cancel.ID, 1))
+	})
+}
+
+// See journal/bug-restored-pool-reopened.md.
+func TestKnownBugRestoreReopensAPoolWhoseCloseIsNotListed(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the closed pool sells", func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 90)
+		options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
+		scenario.require(scenario.updateBackup(disk.NewMemoryFS()).AddToOptions(scenario.cluster, &options) == nil, "the backup is unreadable")
+		scenario.expectCode(protocol.CodeOK, 0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+		scenario.config.SkipsStateChecks = true
+		scenario.destroySite(0)
+		scenario.restoreShards(options)
+		grant := scenario.Execute(0, makeGrant(scenario.MakeID(0), 1))
+		scenario.require(grant.Response.Code != protocol.CodeOK, "the closed pool sells: %v", grant)
+	})
+}
+
+// See journal/bug-settlement-of-unanswered-choice.md.
+func TestKnownBugSettlementRefusesAChoiceWithoutAKnownPool(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "needs its response", func(t *testing.T) {
+		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
+		scenario.createPoolAt(0, "parking", 10)
+		scenario.RunFor(witnessDelay)
+		scenario.dropCopyMessages(0)
+		choice := makeChoice(scenario.MakeID(0), 1, 3, "parking", showPool)
+		scenario.expectCode(protocol.CodeOK, 0, choice)
+		refund := scenario.recordWrite(0, makeRelease(choice.ID, "refund", 1))
+		refund.Response.Grant = protocol.Grant{Remaining: refund.Response.Grant.Remaining} // The API's body has no pool.
+		scenario.network.observePacket = nil
+		scenario.replaceSite(0)
+		scenario.settle(makeFile(makeUnansweredCall(choice), refund))
+	})
+}
+
+// See journal/bug-known-until-after-lost-writes.md.
+func TestKnownBugKnownUntilOfAReplicaFollowsAClockThatWasAhead(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "is after the lost grant", func(t *testing.T) {
+		const offset = 2 * time.Minute
+		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 90)
+		for _, id := range initialVoters {
+			scenario.SetWallOffset(id, offset)
+		}
+		scenario.grantAtShard(0, 1)
+		scenario.RunFor(time.Second)
+		heal, lostAt := scenario.Partition(initialVoters[:2]), scenario.getWallTime()
+		scenario.grantAtShard(0, 1)
+		scenario.Destroy(initialVoters[:2]...)
+		heal()
+		for _, id := range initialVoters {
+			scenario.SetWallOffset(id, 0)
+		}
+		scenario.RunFor(offset)
+		scenario.startNodes(initialVoters[:2])
+		knownUntil := scenario.getKnownUntil(disaster.RecoverOptions{})
+		scenario.require(!knownUntil.After(lostAt), "knownUntil=%v is after the lost grant at %v", knownUntil, lostAt)
+	})
+}
+
+// See journal/bug-restore-reuses-recovery-number.md.
+func TestKnownBugRestoresFromTwoCopiesOfABackupShareARecoveryNumber(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "both restores have", func(t *testing.T) {
+		scenario, fs := newScenario(t, Config{ShardCounts: []int{3}}, 90), disk.NewMemoryFS()
+		scenario.require(scenario.updateBackup(fs).Close() == nil, "the backup did not close")
+		var numbers []uint32
+		for _, backupFS := range []disk.FS{fs.Clone(), fs.Clone()} {
+			scenario.Destroy(initialVoters...)
+			scenario.editCluster(func(cluster *topology.Cluster) { cluster.Recoveries = nil }) // As in the backup's file.
+			scenario.startNodes(initialVoters)
+			options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
+			backup, err := disaster.OpenBackup(backupFS, scenario.cluster.ID)
+			scenario.require(err == nil && backup.AddToOptions(scenario.cluster, &options) == nil, "the backup is unreadable: err=%v", err)
+			scenario.restoreShards(options)
+			numbers = append(numbers, scenario.cluster.GetRecoveryNumber(0))
+			scenario.require(backup.SaveRestoreNumber(numbers[len(numbers)-1]) == nil, "the number was not saved")
+		}
+		scenario.require(numbers[0] != numbers[1], "both restores have recoveryNumber=%d", numbers[0])
+	})
+}
+
+// See journal/bug-restore-reuses-recovery-number.md.
+func TestKnownBugRestoreReusesTheNumberOfTheSeventeenthLostRecovery(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected a number above", func(t *testing.T) {
+		const lostRecoveryCount = 17
+		scenario := newScenario(t, Config{ShardCounts: []int{3}, SkipsStateChecks: true}, 90)
+		options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
+		scenario.require(scenario.updateBackup(disk.NewMemoryFS()).AddToOptions(scenario.cluster, &options) == nil, "the backup is unreadable")
+		for range lostRecoveryCount {
+			scenario.restoreShards(disaster.RecoverOptions{Shards: options.Shards, IsForced: true})
+		}
+		lostNumber := scenario.cluster.GetRecoveryNumber(0)
+		scenario.Destroy(initialVoters...)
+		scenario.editCluster(func(cluster *topology.Cluster) { cluster.Recoveries = nil }) // As in the backup's file.
+		scenario.startNodes(initialVoters)
+		scenario.restoreShards(options)
+		number := scenario.cluster.GetRecoveryNumber(0)
+		scenario.require(number > lostNumber, "recoveryNumber=%d, expected a number above lostNumber=%d", number, lostNumber)
+	})
+}
+
+// A cluster of one site has no off-site copy, so only a backup shows that a recovery is a restore.
+// See journal/bug-restore-reuses-recovery-number.md.
+func TestKnownBugRecoveryWithoutABackupReusesTheNumberOfALostRecovery(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected a number above", func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{3}, SkipsStateChecks: true}, 90)
+		shards := scenario.cluster.ListShards()
+		scenario.restoreShards(disaster.RecoverOptions{Shards: shards, IsForced: true})
+		lostNumber := scenario.cluster.GetRecoveryNumber(0)
+		scenario.Destroy(initialVoters...)
+		scenario.editCluster(func(cluster *topology.Cluster) { cluster.Recoveries = nil }) // As in the backup's file.
+		scenario.startNodes(initialVoters)
+		_, err := scenario.Recover(disaster.RecoverOptions{Shards: shards, AcceptsLoss: true})
+		number := scenario.cluster.GetRecoveryNumber(0)
+		scenario.require(number > 0, "recover: %v", err)
+		scenario.require(number > lostNumber, "recoveryNumber=%d, expected a number above lostNumber=%d", number, lostNumber)
+	})
+}
