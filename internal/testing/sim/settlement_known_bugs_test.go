@@ -177,3 +177,16 @@ func TestKnownBugRecoveryWithoutABackupReusesTheNumberOfALostRecovery(t *testing
 		scenario.require(number > lostNumber, "recoveryNumber=%d, expected a number above lostNumber=%d", number, lostNumber)
 	})
 }
+
+// See journal/bug-status-advice-omits-new-machines.md.
+func TestKnownBugRecoveryIsRecordedWithoutEnoughRunningHosts(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "has recorded recoveryCount=1", func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 90)
+		scenario.RunFor(witnessDelay)
+		scenario.Destroy(initialVoters[:2]...)
+		_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(0)})
+		recoveryCount := len(scenario.cluster.Recoveries)
+		scenario.require(err == nil || recoveryCount == 0, "the command has recorded recoveryCount=%d, and failed with err=%v", recoveryCount, err)
+	})
+}
