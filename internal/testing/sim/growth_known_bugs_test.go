@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -54,5 +55,39 @@ func TestKnownBugBackupFailsForAnUncreatedShard(t *testing.T) {
 	expectScenarioFailure(t, "the backup is incomplete: shard=s0/3", []int{3}, func(scenario *scenario) {
 		scenario.AddShards(0, 1)
 		scenario.updateBackup(disk.NewMemoryFS())
+	})
+}
+
+// No shard has committed the added site's version, so that site can hold no copy.
+func TestKnownBugRecoveryNeedsConsentBesideASiteThatNeverStarted(t *testing.T) {
+	expectScenarioFailure(t, "needs consent", []int{3, 3}, func(scenario *scenario) {
+		scenario.grantRemotely()
+		scenario.stopAndBackUp((*Simulator).Kill, scenario.ListSiteNodes(scenario.AddSite(3)))
+		scenario.destroySite(0)
+		_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(0)})
+		scenario.require(!errors.Is(err, disaster.ErrConsentRequired), "the recovery needs consent although site 1 has every copy: %v", err)
+	})
+}
+
+func TestKnownBugRecoveryNeedsConsentForAnUncreatedShard(t *testing.T) {
+	expectScenarioFailure(t, "needs consent", []int{3, 3}, func(scenario *scenario) {
+		scenario.grantRemotely()
+		scenario.AddShards(0, 1)
+		scenario.destroySite(0)
+		_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(0)})
+		scenario.require(!errors.Is(err, disaster.ErrConsentRequired), "the recovery needs consent although site 1 has every copy: %v", err)
+	})
+}
+
+// The uncreated shard is a registrar of the recovered one.
+func TestKnownBugRecoveredShardWaitsForAnUncreatedShardOnADeadMachine(t *testing.T) {
+	expectScenarioFailure(t, "shard=s0/3 has not started", []int{3, 3}, func(scenario *scenario) {
+		scenario.Kill(scenario.cluster.GetPreferredLeader(scenario.AddShards(1, 1)[0]))
+		scenario.CreateShards()
+		scenario.RunFor(5 * time.Second)
+		scenario.AddShards(0, 1)
+		scenario.destroySite(0)
+		_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(0), AcceptsLoss: true})
+		scenario.require(err == nil, "recover: %v", err)
 	})
 }
