@@ -12,6 +12,6 @@ A longer timeout at the node was rejected on paper: it would have to cover a buf
 
 **Cost.** An export moves at most 64 KiB per round trip between the client and its node. nginx needs up to 1 GiB of temporary space per slow export. HAProxy's smaller buffers limit every response to 64 KiB per round trip to the caller, and 32 KiB per round trip to the node.
 
-**Still open.** nginx's TCP passthrough, and the part of an export beyond 1 GiB, keep the large buffer.
+**Still open.** nginx's TCP passthrough, [filtered exports](bug-nginx-withholds-filtered-export.md), and the part of an export beyond 1 GiB, keep the large buffer.
 
 **Tests.** `TestExportConnectionHasFixedReceiveBuffer`, `TestNginxDrainsExportAndReportsItsTruncation`. On real processes, all 32 slow readers got their 150,000 lines.

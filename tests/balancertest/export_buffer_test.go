@@ -13,18 +13,12 @@ import (
 	"time"
 )
 
-// A stub replaces the nodes. Its export exceeds every socket buffer, and ends without the last chunk, like that of a node that dies.
-func TestNginxDrainsExportAndReportsItsTruncation(t *testing.T) {
-	const exportSize = 64 << 20
-	fixture, writeErrors := startNodes(t), make(chan error, 1)
+// startNginxWithStub replaces every node with handleRequest.
+func startNginxWithStub(t *testing.T, handleRequest http.HandlerFunc) *fixture {
+	fixture := startNodes(t)
 	fixture.startBalancer("../../deploy/nginx.conf", terminationHost)
-	stub := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(output http.ResponseWriter, _ *http.Request) {
-		output.Header().Set("X-Accel-Buffering", "no")
-		_, err := output.Write(make([]byte, exportSize))
-		writeErrors <- errors.Join(err, http.NewResponseController(output).Flush())
-		panic(http.ErrAbortHandler)
-	})}
-	defer stub.Close()
+	stub := &http.Server{ReadHeaderTimeout: time.Minute, Handler: handleRequest}
+	t.Cleanup(func() { stub.Close() })
 	certificatePath := filepath.Join(fixture.directory, "credentials/nodes/fra-0.pem")
 	for _, node := range fixture.deployment.ListNodes() {
 		requireNoError(t, fixture.deployment.KillNode(node))
@@ -32,6 +26,21 @@ func TestNginxDrainsExportAndReportsItsTruncation(t *testing.T) {
 		requireNoError(t, err)
 		go func() { _ = stub.ServeTLS(listener, certificatePath, certificatePath) }()
 	}
+	return fixture
+}
+
+// The stub's export exceeds every socket buffer, and ends without the last chunk, like that of a node that dies.
+func TestNginxDrainsExportAndReportsItsTruncation(t *testing.T) {
+	const exportSize = 64 << 20
+	writeErrors := make(chan error, 1)
+	fixture := startNginxWithStub(t, func(output http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Escrowd-Buffers-Exports") == "" {
+			output.Header().Set("X-Accel-Buffering", "no")
+		}
+		_, err := output.Write(make([]byte, exportSize))
+		writeErrors <- errors.Join(err, http.NewResponseController(output).Flush())
+		panic(http.ErrAbortHandler)
+	})
 	fixture.http.Timeout = 2 * startTimeout
 	response, err := fixture.openResponse(http.MethodGet, fixture.balancerURL+"/v1/pools/show/grants", "")
 	requireNoError(t, err)

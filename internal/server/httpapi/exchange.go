@@ -180,9 +180,11 @@ func (exchange *Exchange) writePoolRefusal(code protocol.Code) {
 	exchange.writeResponse(&protocol.Request{Pool: exchange.parameter}, &protocol.Response{Code: code})
 }
 
+const bufferingHeader = "X-Accel-Buffering"
+
 func (exchange *Exchange) setLineHeaders() {
 	exchange.http.SetContentType(ContentTypeJSONLines)
-	exchange.http.Response.Header.Set("X-Accel-Buffering", "no") // nginx would otherwise delay heartbeats and results.
+	exchange.http.Response.Header.Set(bufferingHeader, "no") // nginx would otherwise delay heartbeats and results.
 }
 
 // WriteLines responds with JSON Lines, which appendLines produces after the handler has returned.

@@ -90,9 +90,15 @@ func (server *Server) handleExport(exchange *Exchange) {
 		}
 		return output, err
 	})
+	// A filter may never fill nginx's TLS buffer, which would withhold the header, the lines and the heartbeats.
+	if state == protocol.StateNone && !exchange.scope.IsRestricted() && len(exchange.http.Request.Header.Peek(buffersExportsHeader)) > 0 {
+		exchange.http.Response.Header.Del(bufferingHeader)
+	}
 }
 
 const (
+	// buffersExportsHeader is sent by a balancer that reads an export ahead of a slow caller.
+	buffersExportsHeader = "Escrowd-Buffers-Exports"
 	// HeartbeatHeader makes an export send HeartbeatByte for each round of reads without a line. A proxy can then tell a
 	// filter that matches nothing from a stalled node.
 	HeartbeatHeader = "Escrowd-Heartbeat"

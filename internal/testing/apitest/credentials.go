@@ -71,6 +71,17 @@ func (created Credentials) IssueSellTokens(t testing.TB, count int) (tokens []st
 	return tokens
 }
 
+// IssueChannelToken makes the store accept a read token that is restricted to channel, and returns it.
+func (created Credentials) IssueChannelToken(t testing.TB, channel string) string {
+	t.Helper()
+	path, token := created.file.ResolvePath(created.file.Security.TokensFile), "token-"+channel
+	content := fmt.Appendf(readFile(t, path), "\n[[tokens]]\nname = %q\nrole = 'read'\nscope.channel = %q\nsha256 = '%x'\n", token, channel, sha256.Sum256([]byte(token)))
+	if err := errors.Join(os.WriteFile(path, content, 0o600), created.Store.Reload()); err != nil {
+		t.Fatal(err)
+	}
+	return token
+}
+
 // RevokeTokens makes the store refuse every token.
 func (created Credentials) RevokeTokens() error {
 	return errors.Join(os.WriteFile(created.file.ResolvePath(created.file.Security.TokensFile), []byte("tokens = []"), 0o600), created.Store.Reload())
