@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/group"
@@ -11,6 +12,13 @@ import (
 
 // Empty directories cannot show whether they are new or unmounted, so only an operator's command creates a shard. The
 // node that receives the command asks the others, and each acts on that one message: no permission outlasts it.
+
+const bootstrapRecordProblem = "the bootstrap record beside its configuration shows that the shard exists, so mount the data directories, or delete the record if the cluster is new"
+
+// isRefusal reports whether a node's bootstrap record prevents the creation. The other voters' problems are only its effect.
+func (state creationState) isRefusal() bool {
+	return strings.HasSuffix(state.Problem, bootstrapRecordProblem)
+}
 
 // Bootstrap asks the nodes to create each shard of which nobody has a record. It returns the shards that are not yet
 // known to have been created, each with the reason. Call it repeatedly until there are none. With isAddedOnly, no
@@ -27,6 +35,9 @@ func (m *ReplicaManager) Bootstrap(isAddedOnly bool) (problems map[topology.Shar
 		}
 		if !state.IsCreated {
 			problems[shard], isSitePending[shard.GetSiteIndex()] = state.Problem, true
+		}
+		if !state.IsCreated && state.isRefusal() { // The next response repeats it, unless the record has been deleted.
+			delete(m.creationStates, shard)
 		}
 	}
 	for _, node := range cluster.ListNodes() { // An existing shard may have moved to any node of its site.
@@ -47,7 +58,8 @@ func (m *ReplicaManager) receiveBootstrapMessage(from topology.NodeID, message *
 
 func (m *ReplicaManager) recordCreationStates(states []creationState) {
 	for _, state := range states {
-		if m.config.Cluster.HasShard(state.Shard) && !m.creationStates[state.Shard].IsCreated {
+		previous := m.creationStates[state.Shard]
+		if m.config.Cluster.HasShard(state.Shard) && !previous.IsCreated && (state.IsCreated || !previous.isRefusal()) {
 			m.creationStates[state.Shard] = state
 		}
 	}
@@ -66,7 +78,7 @@ func (m *ReplicaManager) createShards(isAddedOnly bool) (states []creationState)
 		state := creationState{Shard: r.shard, IsCreated: r.hasServed, Problem: "waiting for other shards to register it"}
 		problem := r.describeProblem()
 		if isRefused && !isAdded && !r.recovery.KnowsOfCommit() {
-			problem = "the bootstrap record beside its configuration shows that the shard exists, so mount the data directories, or delete the record if the cluster is new"
+			problem = bootstrapRecordProblem
 		}
 		if problem != "" {
 			state.Problem = m.getName(m.config.Node) + ": " + problem

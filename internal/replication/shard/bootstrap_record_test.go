@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -13,15 +14,19 @@ func TestForwardedBootstrapCreatesNoShardBesideARecord(t *testing.T) {
 		node.start()
 		node.manager.config.IsBootstrapRecorded = func() bool { return isRecorded && index > 0 }
 	}
+	var problem string
 	requestBootstrap := func() {
 		for range 20 {
 			node := s.nodes[0]
-			node.runOnLoop(node.manager, func() { node.manager.Bootstrap(false) })
+			node.runOnLoop(node.manager, func() { problem = node.manager.Bootstrap(false)[0] })
 			s.runFor(100 * time.Millisecond)
 		}
 	}
 	requestBootstrap()
 	s.requireNoLeader(time.Second)
+	if !strings.Contains(problem, "bootstrap record") {
+		t.Errorf("problem=%q does not name the bootstrap record", problem)
+	}
 	isRecorded = false
 	requestBootstrap()
 	s.waitForCommit(time.Second, 0)
