@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,7 +33,7 @@ The command waits up to --timeout for every node of the configuration, and retur
 reach only one node. On a cluster that has been bootstrapped it changes nothing.
 
 It records its success in the file "` + config.BootstrapRecordName + `" beside --config, and from then on creates only added shards, once
-all initial ones serve. Copy that file to the nodes, beside their configuration. They then refuse to create a second, empty
+all earlier ones serve. Copy that file to the nodes, beside their configuration. They then refuse to create a second, empty
 cluster on unmounted data directories, whoever asks.`
 	command.Flags().StringVar(&configPath, "config", config.FileName, "cluster configuration file, beside which the success is recorded")
 	command.PreRun = func(*cobra.Command, []string) { flags.waitsForStart = true }
@@ -57,36 +58,57 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 	if recordErr == nil && file.Cluster.ID != cluster.ID {
 		recordErr = fmt.Errorf("--config=%q describes another cluster", configPath)
 	} else if recordErr == nil {
-		recordErr = config.WriteBootstrapRecord(recordPath, cluster.ID)
+		recordErr = errors.Join(config.WriteBootstrapRecord(recordPath, cluster.ID), config.WriteCreatedMapVersion(recordPath, getLatestMapVersion(cluster)))
 	}
-	if recordErr != nil {
-		remote.command.PrintErrf("The bootstrap is not recorded, so never repeat it on unmounted directories: %v\n", recordErr)
-	}
+	printRecordError(remote, recordErr)
 	return status, nil
 }
 
-// createAddedShards asks for creations only while every initial shard serves, so that none is made on unmounted directories.
+func printRecordError(remote *remote, err error) {
+	if err != nil {
+		remote.command.PrintErrf("The bootstrap is not recorded, so never repeat it on unmounted directories: %v\n", err)
+	}
+}
+
+func getLatestMapVersion(cluster client.Cluster) (mapVersion uint32) {
+	for _, shard := range cluster.Shards {
+		mapVersion = max(mapVersion, shard.MapVersion)
+	}
+	return mapVersion
+}
+
+// createAddedShards asks for creations only while every recorded shard serves, so that none is made on unmounted directories.
 // That delays nothing, because an added shard serves only once all older ones have registered it.
 func createAddedShards(ctx context.Context, remote *remote, cluster client.Cluster, recordPath string) (client.BootstrapStatus, error) {
+	createdVersion, isVersionRecorded, err := config.ReadCreatedMapVersion(recordPath)
+	if err != nil {
+		return client.BootstrapStatus{}, err
+	}
 	isAdded := map[string]bool{}
 	for _, shard := range cluster.Shards {
-		if shard.MapVersion > 0 {
+		if shard.MapVersion > createdVersion {
 			isAdded[fmt.Sprintf("%s/%d", shard.Site, shard.Index)] = true
 		}
 	}
 	var addedStatus client.BootstrapStatus
 	for {
-		switch status, err := waitForInitialShards(ctx, remote, isAdded); {
+		switch status, err := waitForRecordedShards(ctx, remote, isAdded, isVersionRecorded); {
 		case err != nil && len(addedStatus.Pending) > 0:
 			return addedStatus, err
 		case err != nil:
 			return status, fmt.Errorf("file=%q shows that the cluster exists, so no shard was created; mount the data directories, or delete the file if the cluster is new: %w", recordPath, err)
 		case len(isAdded) == 0:
+			if !isVersionRecorded {
+				printRecordError(remote, config.WriteCreatedMapVersion(recordPath, 0))
+			}
 			return status, nil
 		}
 		stepContext, cancel := context.WithTimeout(ctx, bootstrapStepTimeout)
 		status, err := remote.CreateAddedShards(stepContext)
-		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+		if cancel(); err == nil {
+			printRecordError(remote, config.WriteCreatedMapVersion(recordPath, getLatestMapVersion(cluster)))
+		}
+		if !errors.Is(err, context.DeadlineExceeded) {
 			return status, err
 		}
 		if len(status.Pending) > 0 {
@@ -95,17 +117,20 @@ func createAddedShards(ctx context.Context, remote *remote, cluster client.Clust
 	}
 }
 
-// waitForInitialShards returns the initial shards that neither serve nor are being recovered, once there are none or ctx has ended.
-func waitForInitialShards(ctx context.Context, remote *remote, isAdded map[string]bool) (status client.BootstrapStatus, err error) {
+// waitForRecordedShards returns the recorded shards that neither serve nor are being recovered, once there are none or ctx has ended.
+func waitForRecordedShards(ctx context.Context, remote *remote, isAdded map[string]bool, isVersionRecorded bool) (status client.BootstrapStatus, err error) {
 	for {
 		cluster, err := remote.GetClusterStatus(ctx)
 		if err != nil {
 			return status, err
 		}
 		status.Pending = nil
+		// A new incarnation does not know which added shards exist. Only the record or a surviving registrar prevents their second creation.
+		canDetectSecondCreation := isVersionRecorded ||
+			slices.ContainsFunc(cluster.Shards, func(shard client.ShardStatus) bool { return shard.IsServing() && !isAdded[shard.Name] })
 		for _, shard := range cluster.Shards {
 			// A new incarnation inherits its records only once its recovery's added shards have started, and those may need an uncreated registrar.
-			isRecovering := shard.Incarnation > 0 && !shard.LeaderMissing
+			isRecovering := canDetectSecondCreation && shard.Incarnation > 0 && !shard.LeaderMissing
 			if !shard.IsServing() && !isRecovering && !isAdded[shard.Name] {
 				status.Pending = append(status.Pending, api.PendingShard{Shard: shard.Name, Problem: shard.State})
 			}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
+)
+
+// loseInitialSiteAndUnmountAddedSite leaves no node with data of iad/0. With hasLaterShard, the recovery of fra waits for iad/0.
+func loseInitialSiteAndUnmountAddedSite(t *testing.T, hasLaterShard bool) {
+	basePort, err := devcluster.FindFreePorts(6)
+	requireNoError(t, err)
+	serveLine := writeSingleNodeConfig(t, fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1))
+	t.Setenv("ESCROWD_URL", fmt.Sprint("http://127.0.0.1:", basePort))
+	nodeNames := []string{"fra-0", "iad-0"}
+	startNodes := func(directoryPrefix string) (stopFunctions []func()) {
+		for _, name := range nodeNames {
+			stopFunctions = append(stopFunctions, startInProcessNode(t, fmt.Sprintf("%s --node %s --data-dir %s --watermark-dir %s", serveLine, name, directoryPrefix+name, t.TempDir())))
+		}
+		return stopFunctions
+	}
+	checkCommandLine(t, fmt.Sprint("site add iad=127.0.0.1 --base-port ", basePort+2), false, "")
+	if hasLaterShard {
+		checkCommandLine(t, fmt.Sprint("node add --shard fra 127.0.0.1 --base-port ", basePort+4), false, "")
+		nodeNames = append(nodeNames, "fra-1")
+	}
+	stopFunctions := startNodes("mounted-")
+	checkCommandLine(t, "cluster bootstrap", false, "Every shard has been created")
+	for _, stopNode := range stopFunctions {
+		stopNode()
+	}
+	startNodes("empty-")
+	if hasLaterShard {
+		checkCommandLine(t, "cluster recover --site fra --accept-loss --timeout 6s", true, "")
+	} else {
+		checkCommandLine(t, "cluster recover --site fra --accept-loss --timeout 1m", false, "")
+	}
+}
+
+func TestBootstrapDoesNotRecreateAnAddedSiteAfterARecovery(t *testing.T) {
+	longtest.SkipByDefault(t)
+	loseInitialSiteAndUnmountAddedSite(t, false)
+	checkCommandLine(t, "cluster bootstrap --timeout 4s", true, "no shard was created")
+}
+
+// The previous release has recorded no map version.
+func TestBootstrapDoesNotRecreateAnUnrecordedSiteDuringARecovery(t *testing.T) {
+	longtest.SkipByDefault(t)
+	loseInitialSiteAndUnmountAddedSite(t, true)
+	requireNoError(t, os.RemoveAll("bootstrapped.map_version"))
+	checkCommandLine(t, "cluster bootstrap --timeout 4s", true, "no shard was created")
+}
+
+// See journal/bug-second-creation-of-an-added-site.md.
+func TestKnownBugBootstrapRecreatesAnUnrecordedSiteAfterARecovery(t *testing.T) {
+	longtest.SkipByDefault(t)
+	knownbug.ExpectFailure(t, "Every shard has been created", func(t *testing.T) {
+		loseInitialSiteAndUnmountAddedSite(t, false)
+		requireNoError(t, os.RemoveAll("bootstrapped.map_version"))
+		checkCommandLine(t, "cluster bootstrap --timeout 1m", true, "no shard was created")
+	})
+}
