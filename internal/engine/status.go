@@ -43,6 +43,7 @@ func (engine *Engine) getReplicaStatuses() []protocol.ReplicaStatus {
 		}
 		if leader := engine.findLeader(replica.Shard); leader != nil && status.Problem == "" {
 			status.Problem, status.IsHalted, status.Phase = leader.GetProblem(), leader.IsHalted(), leader.GetPhase()
+			status.SpaceLevel = leader.leadership.GetSpaceLevel()
 		}
 		if leader := engine.findLeader(replica.Shard); leader != nil && leader.copySender != nil {
 			status.Copy = leader.copySender.GetStatus()

@@ -12,6 +12,7 @@ import (
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace Version with:uint8
 //msgp:replace RecoveryPhase with:uint8
+//msgp:replace SpaceLevel with:uint8
 //msgp:limit arrays:65536
 
 // StatusMessage asks for the receiver's NodeReport if Report is nil, and is the response otherwise.
@@ -73,6 +74,8 @@ type ReplicaStatus struct {
 	Phase RecoveryPhase
 	// Copy is set on a serving leader, unless the cluster has one site.
 	Copy *CopyStatus
+	// SpaceLevel is set on a leader. It is SpaceSufficient in the report of an earlier build.
+	SpaceLevel SpaceLevel
 }
 
 // IsLeader reports whether the replica leads its shard.

@@ -362,8 +362,8 @@ func (z *NodeReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendString(o, z.Role)
 	o = msgp.AppendUint64(o, z.Term)
@@ -394,6 +394,7 @@ func (z *ReplicaStatus) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, uint8(z.SpaceLevel))
 	return
 }
 
@@ -595,6 +596,18 @@ func (z *ReplicaStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 uint8
+			zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SpaceLevel")
+				return
+			}
+			z.SpaceLevel = SpaceLevel(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -615,6 +628,7 @@ func (z *ReplicaStatus) Msgsize() (s int) {
 	} else {
 		s += z.Copy.Msgsize()
 	}
+	s += msgp.Uint8Size
 	return
 }
 

@@ -90,6 +90,23 @@ func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (
 	return api.ShardServing, api.Finding{}
 }
 
+// diagnoseSpace is independent of the shard's state, because the shard still serves reads, replays and deletions.
+func (survey *survey) diagnoseSpace(id topology.ShardID) api.Finding {
+	refusedWrites := "new grants"
+	switch level := survey.shards[id].findNewestReplica().SpaceLevel; {
+	case level == protocol.SpaceSufficient:
+		return api.Finding{}
+	case level == protocol.SpaceRefusesRows:
+		refusedWrites = "new holds and pools"
+	case level >= protocol.SpaceRefusesCompletions:
+		refusedWrites = "new grants, confirms, releases and cancels"
+	}
+	return api.Finding{
+		Shards: []string{survey.cluster.FormatShard(id)}, Problem: "out of storage: " + refusedWrites + " are refused",
+		Action: "Grow the voters' disks, or delete pools.", Runbook: "full-disk",
+	}
+}
+
 // diagnoseStop explains a shard that does not serve, although it is not known to lack a quorum.
 func (survey *survey) diagnoseStop(id topology.ShardID) api.Finding {
 	reports := survey.shards[id]

@@ -46,6 +46,7 @@ func Summarize(cluster *topology.Cluster, view *api.Cluster, reports Reports) ap
 		var copyFinding api.Finding
 		shard.Copy, copyFinding = survey.describeCopy(id)
 		copyWarnings.addFinding(copyFinding)
+		outages.addFinding(survey.diagnoseSpace(id))
 		status.Shards = append(status.Shards, shard)
 		if shard.State == api.ShardStopped {
 			for _, replica := range survey.shards[id].replicas {
