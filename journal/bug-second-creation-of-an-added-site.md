@@ -8,8 +8,10 @@
 
 **Fix.** The command records the latest created map version in `bootstrapped.map_version`, and treats the shards up to it like initial ones. Without that file, it waits for a pending recovery unless an initial shard serves.
 
+**Failed attempt.** A record that never decreased refused a shard that was added again after a restore with the backup's configuration. An addition now lowers it to the version that it starts from.
+
 **Cost.** Without that file, a recovery of every initial site and a growth can wait for each other, as in the previous release.
 
 **Not covered.** Only the command reads the file. A request to the API, or a command without the file, can still create the site again after the recovery: `TestKnownBugBootstrapRecreatesAnUnrecordedSiteAfterARecovery`.
 
-**Tests.** `TestBootstrapDoesNotRecreateAnAddedSiteAfterARecovery`, `TestBootstrapDoesNotRecreateAnUnrecordedSiteDuringARecovery`.
+**Tests.** `TestBootstrapDoesNotRecreateAnAddedSiteAfterARecovery`, `TestBootstrapDoesNotRecreateAnUnrecordedSiteDuringARecovery`, `TestAdditionToARestoredConfigurationIsNotRecordedAsCreated`.

@@ -44,7 +44,7 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 	if err != nil {
 		return status, err
 	}
-	recordPath := filepath.Join(filepath.Dir(configPath), config.BootstrapRecordName)
+	recordPath := getBootstrapRecordPath(configPath)
 	switch isRecorded, err := config.MayRecordCluster(recordPath, cluster.ID); {
 	case err != nil:
 		return status, err
@@ -62,6 +62,19 @@ func bootstrapOnce(ctx context.Context, remote *remote, configPath string) (stat
 	}
 	printRecordError(remote, recordErr)
 	return status, nil
+}
+
+func getBootstrapRecordPath(configPath string) string {
+	return filepath.Join(filepath.Dir(configPath), config.BootstrapRecordName)
+}
+
+// limitCreatedMapVersion precedes an addition. After a restore with a backup's configuration, that reuses a recorded version.
+func limitCreatedMapVersion(configPath string, maxVersion uint32) error {
+	recordPath := getBootstrapRecordPath(configPath)
+	if createdVersion, _, err := config.ReadCreatedMapVersion(recordPath); err != nil || createdVersion <= maxVersion {
+		return err
+	}
+	return config.WriteCreatedMapVersion(recordPath, maxVersion)
 }
 
 func printRecordError(remote *remote, err error) {

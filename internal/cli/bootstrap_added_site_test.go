@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 	"github.com/escrowd/escrowd/internal/tools/devcluster"
@@ -53,6 +54,20 @@ func TestBootstrapDoesNotRecreateAnUnrecordedSiteDuringARecovery(t *testing.T) {
 	loseInitialSiteAndUnmountAddedSite(t, true)
 	requireNoError(t, os.RemoveAll("bootstrapped.map_version"))
 	checkCommandLine(t, "cluster bootstrap --timeout 4s", true, "no shard was created")
+}
+
+func TestAdditionToARestoredConfigurationIsNotRecordedAsCreated(t *testing.T) {
+	writeSingleNodeConfig(t, "127.0.0.1:7400", "127.0.0.1:7401")
+	requireNoError(t, config.WriteCreatedMapVersion(config.BootstrapRecordName, 2))
+	for _, step := range []struct {
+		line            string
+		expectedVersion uint32
+	}{{"node add fra 127.0.0.1", 2}, {"node add --shard fra 127.0.0.1", 0}, {"site add iad=127.0.0.1", 0}} {
+		checkCommandLine(t, step.line, false, "")
+		if version, _, err := config.ReadCreatedMapVersion(config.BootstrapRecordName); err != nil || version != step.expectedVersion {
+			t.Errorf("after line=%q: got version=%d and err=%v, expected %d", step.line, version, err, step.expectedVersion)
+		}
+	}
 }
 
 // See journal/bug-second-creation-of-an-added-site.md.

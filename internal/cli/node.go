@@ -106,6 +106,7 @@ func newNodePlacementCommand(use, short, risk string, checkArguments cobra.Posit
 		if !command.Flags().Changed("base-port") {
 			*basePort = config.FindBasePort(file.Cluster)
 		}
+		previousMapVersion := file.Cluster.GetMapVersion()
 		nodes, err := placeNodes(file, arguments, *basePort)
 		if err != nil {
 			return err
@@ -119,6 +120,11 @@ func newNodePlacementCommand(use, short, risk string, checkArguments cobra.Posit
 		}
 		if file.Security != nil {
 			if err := issueCertificates(command, file, getAuthorityPath(file), names, credentials.DefaultValidity); err != nil {
+				return err
+			}
+		}
+		if file.Cluster.GetMapVersion() > previousMapVersion {
+			if err := limitCreatedMapVersion(file.Path, previousMapVersion); err != nil {
 				return err
 			}
 		}
