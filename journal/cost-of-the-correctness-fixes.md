@@ -1,0 +1,28 @@
+# What the fixes since `121a5fa5` cost
+
+Each bug's file has its own cost. This one has the sum.
+
+## Speed
+
+`escrowd bench workloads/onsale-15.json --summary`, in three alternating runs on an otherwise idle 32-core AMD EPYC virtual machine. Every run passed its checks.
+
+| Measure | `121a5fa5` | `401ae703` |
+| --- | --- | --- |
+| Ordinary p50, ms | 2.62, 2.54, 2.50 | 2.56, 2.67, 2.42 |
+| Ordinary p99, ms | 5.50, 5.15, 5.05 | 5.47, 5.76, 5.05 |
+| Worst second's p99, ms | 7.84, 6.24, 6.01 | 8.64, 8.89, 8.38 |
+| CPU per response, µs | 660, 646, 636 | 636, 666, 640 |
+
+The medians of the p50, the p99 and the CPU time are inside the release's range, so the published figures stand. The worst second is about 2 ms slower in every pair. Its cause was not looked for.
+This workload has no carts, choices, parents or remotely durable writes, whose paths changed most.
+
+## Availability
+
+- After two reboots, a shard waits for every undrained witness and spare. One dead node in another site then stops it until that is started, replaced or drained, or an operator vouches. The release resumed, and could sell units twice.
+- A shard whose follower or off-site copy shows lost commits halts, where it used to sell on.
+- A remotely durable write needs a remote witness as well as the copy.
+- A disk's reserve cannot be sold into, and the waiting carts and choices of a shard are bounded.
+
+## Formats
+
+Cluster version 9 gates [a few formats](../docs/formats.md#versions). All other changes append fields or records that the release ignores.
