@@ -9,4 +9,6 @@ and outdated its witness records, as `spec/recovery.md` requires. It was the onl
 
 **Fix.** The oracle applies that rule in both places, and the simulated operator vouches. It still derives everything from the injected faults.
 
-**Test.** `TestRollbackBeforeFirstWatermarkRequiresVouchForWitnessedShard`. With the former oracle it fails in the same way on `121a5fa5`.
+**Review.** A second model found that this also outdated records beside a rolled-back node that had not started, which no voter can notice. The added condition now applies only to a running node.
+
+**Test.** `TestRollbackOfAStoppedNodeOutdatesNoOtherRecord` and `TestRollbackBeforeFirstWatermarkRequiresVouchForWitnessedShard`. With the former oracle the latter fails in the same way on `121a5fa5`.

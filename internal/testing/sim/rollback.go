@@ -22,7 +22,8 @@ func (simulator *Simulator) trackRollbacksAtStart(started *node) {
 		committed := simulator.getGroup(id).status
 		isRolledBack := func(node *node) bool {
 			index, hasLog := node.rollback.appliedIndexes[id]
-			lacksWatermark := node.rollback.lacksWatermark || !node.recoveredShards[id]
+			isRunning := node == started || node.process != nil
+			lacksWatermark := node.rollback.lacksWatermark || isRunning && !node.recoveredShards[id]
 			return lacksWatermark && hasLog && index < committed.AppliedIndex && !node.isIntact(id)
 		}
 		if simulator.countNodes(committed.Voters, isRolledBack) == 0 {
