@@ -1,0 +1,21 @@
+# An intact witness that lags beside a restored voter confirms no other shard
+
+**Found by** simulator seeds 9104010 and 9104560 on `badc6702`, and diagnosed by a model. It is open, and loses nothing.
+
+**Symptom.** After the last fault, a shard without two proven voters reported that too many of its witnesses have no record, and stayed stopped.
+
+| Seed | Witnesses of the stopped shards |
+| --- | --- |
+| 9104560 | `s0-3` had returned to its former machine. `s0-2` had only lost power |
+| 9104010 | `s1-2` had returned to its former machine, and was wiped later. `s1-0` had only lost power. The third had a record |
+
+**Cause.** The rebooted witness lagged in a shard of its own, in which the other node had an old disk. Together they were a quorum that lacked a commit, so `IsInQuorumBehind` made both outdate their witness records.
+The stopped shard lost its leader before it had reported again. This is the documented cost of [a fix for a loss](bug-restored-witnesses-caught-up.md): neither node knows which disk is old. A vouch ends the stall.
+
+**It is no regression.** That rule is in `121a5fa5`, where the directed test fails in the same way.
+
+**Why the oracle reported it.** It permits this stall after a rollback, and then vouches. But `BackUpDisk` takes a stopped node's copy for a directory that was set aside, if the disk has been replaced since.
+In both seeds another rollback came between a move and its reversal, so the oracle did not count the reversal as a rollback. Both seeds passed in an experiment that counted every restore as one.
+That would also permit stalls after a directory is set aside, so the oracle is unchanged, and other seeds can fail in this way.
+
+**Test.** `TestKnownBugIntactWitnessThatLagsBesideARestoredVoterConfirmsNothing` is expected to fail.
