@@ -9,6 +9,15 @@ In the simulator, the status was also healthy while the copy lacked the grant.
 
 **Failed attempt.** That alone did not suffice: the copy still had the session's start, so the leader's next probe restored the session. A holder now adopts no session from an update that it rejects.
 
-**Not covered.** Damage to the last frame, or a truncated journal, looks like a torn write.
+**The end of the journal.** Damage to the last frame, or a truncation, still looked like a torn write. After the sync of each frame, and before its acknowledgement, the holder now writes
+the copy's end and session to `*.synced`. A replay that ends earlier in that session drops the session too. The file never exceeds what is durable, so a torn frame needs no consent.
+Earlier builds ignore the file, so it has no gate.
 
-**Test.** `TestCopyThatHasLostRecordsDoesNotCountAsComplete`.
+**Not chosen.** The witnesses' record of the log's length. It includes ordinary writes, which the copy normally lacks for up to half a second, so an ordinary site loss would need `--accept-loss`.
+
+**Cost.** One buffered 4 KiB write per frame, and no further sync.
+
+**Not covered.** `*.synced` is not synced itself. Damage to the journal's end goes unnoticed if that file is damaged too, or if the holder lost power before the kernel wrote it back.
+
+**Tests.** `TestCopyThatHasLostRecordsDoesNotCountAsComplete` and `TestRecoveryNeedsConsentOnlyIfAHoldersJournalLacksSyncedFrames`. `TestCopyKeepsSyncedWholeBatchesThroughPowerLosses` checks
+that no power loss counts as damage. That test looped forever if the last batch survived a power loss without its callback; it now also counts the sync of an empty update at the log's end.
