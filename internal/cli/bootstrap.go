@@ -90,6 +90,18 @@ func getLatestMapVersion(cluster client.Cluster) (mapVersion uint32) {
 	return mapVersion
 }
 
+// getCreatedMapVersion returns the latest map version up to which status shows that every added shard has been created.
+func getCreatedMapVersion(cluster client.Cluster, status client.BootstrapStatus) uint32 {
+	mapVersion := min(getLatestMapVersion(cluster), status.MapVersion)
+	for _, shard := range cluster.Shards {
+		name := fmt.Sprintf("%s/%d", shard.Site, shard.Index)
+		if shard.MapVersion > 0 && slices.ContainsFunc(status.Pending, func(pending api.PendingShard) bool { return pending.Shard == name }) {
+			mapVersion = min(mapVersion, shard.MapVersion-1)
+		}
+	}
+	return mapVersion
+}
+
 // createAddedShards asks for creations only while every recorded shard serves, so that none is made on unmounted directories.
 // That delays nothing, because an added shard serves only once all older ones have registered it.
 func createAddedShards(ctx context.Context, remote *remote, cluster client.Cluster, recordPath string) (client.BootstrapStatus, error) {
@@ -118,8 +130,11 @@ func createAddedShards(ctx context.Context, remote *remote, cluster client.Clust
 		}
 		stepContext, cancel := context.WithTimeout(ctx, bootstrapStepTimeout)
 		status, err := remote.CreateAddedShards(stepContext)
-		if cancel(); err == nil {
-			printRecordError(remote, config.WriteCreatedMapVersion(recordPath, getLatestMapVersion(cluster)))
+		cancel()
+		// An earlier addition already sells while a later one is pending, which may outlast the command.
+		if version := getCreatedMapVersion(cluster, status); version > createdVersion {
+			createdVersion = version
+			printRecordError(remote, config.WriteCreatedMapVersion(recordPath, version))
 		}
 		if !errors.Is(err, context.DeadlineExceeded) {
 			return status, err
