@@ -34,6 +34,6 @@ func TestContainers(t *testing.T) {
 	f.requireResult(f.runShell("grep 'counts as a reboot' *.log"), 1)
 	f.requireResult(f.runShell(fmt.Sprintf("grep Uid /proc/%d/status", f.findProcess("fra-0").Pid)), 0, "Uid: 65532")
 	_, err = os.Stat(fmt.Sprintf("/proc/%d/root/etc/ssl/certs/ca-certificates.crt", f.findProcess("fra-0").Pid))
-	f.requireNoError(err) // Go reads the system's authorities from this file.
+	f.requireNoError(err)                                                                                           // Go reads the system's authorities from this file.
 	f.requireResult(f.runShell(fmt.Sprintf("test -s /proc/%d/root/etc/machine-id", f.findProcess("fra-0").Pid)), 0) // It reveals a move.
 }
