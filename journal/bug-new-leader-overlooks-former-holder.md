@@ -20,3 +20,8 @@ without this fix, in about a fifth of seeds 0 to 99. Its cause is unknown.
 Voters on snapshots from before the shard's first election still depend on the notice.
 
 **Test.** `TestRestoredShardHaltsOnTheCopyOfAFormerHolder`.
+
+## The change `953712de` was reverted
+
+With it, `TestLoadedDirectoriesReplayEveryResponse/format=2/seed=5` failed in the long tests: soon after an upgrade, `recover` asked for `--accept-loss` because no node had recorded a copy's holder.
+Whether the change caused that or only shifted the timing was not diagnosed. What this file says of that change does not apply to the code, and its two bugs are open again, with their expected failures.
