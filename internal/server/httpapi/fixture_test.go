@@ -43,7 +43,7 @@ func startFixture(t testing.TB, respond func(protocol.Request) protocol.Response
 	}})
 }
 
-func startConfiguredFixture(t testing.TB, respond func(protocol.Request) protocol.Response, config Config) *fixture {
+func startConfiguredFixture(t testing.TB, respond func(protocol.Request) protocol.Response, config Config, beforeServing ...func(*Server)) *fixture {
 	fixture := &fixture{t: t, client: &http.Client{Transport: &http.Transport{}}}
 	cluster := apitest.NewCluster(2, "fra", "nyc")
 	cluster.SharedNames = []string{testSharedName}
@@ -61,6 +61,9 @@ func startConfiguredFixture(t testing.TB, respond func(protocol.Request) protoco
 	}}
 	fixture.server, fixture.address = NewServer(config), listener.Addr().String()
 	fixture.baseURL = "http://" + fixture.address
+	for _, editServer := range beforeServing {
+		editServer(fixture.server)
+	}
 	apitest.Serve(t, fixture.server, listener)
 	t.Cleanup(fixture.client.CloseIdleConnections)
 	return fixture

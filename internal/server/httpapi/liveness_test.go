@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"log/slog"
 	"net/http"
 	"testing"
 
@@ -8,8 +9,9 @@ import (
 )
 
 func TestLivenessProbeSucceedsWhileEveryClassIsShed(t *testing.T) {
-	fixture := startFixture(t, respondWithSuccess)
-	fixture.server.queue = admission.NewQueue(func(admission.Class) int { return 0 }, func() {})
+	fixture := startConfiguredFixture(t, respondWithSuccess, Config{Logger: slog.New(slog.DiscardHandler)}, func(server *Server) {
+		server.queue = admission.NewQueue(func(admission.Class) int { return 0 }, func() {})
+	})
 	fixture.sendCall("GET /healthz", "").assertContains(t, http.StatusOK, `"status":"ok"`)
 	fixture.sendCall("GET /readyz", "").assertContains(t, http.StatusServiceUnavailable, "overloaded")
 }
