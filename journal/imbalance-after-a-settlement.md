@@ -1,10 +1,12 @@
-# The simulator's totals do not balance just after some settlements
+# The simulator's totals did not balance just after some settlements
 
-**Found by** a model that ran `TestSiteThatWasCutOffIsRecoveredAndSettled` on other seeds. The test's own seed passes.
+**Found by** a model that ran `TestSiteThatWasCutOffIsRecoveredAndSettled` on other seeds. The test's own seed passed.
 
-**Symptom.** In about 20 of seeds 0 to 99, the check of each commit reports totals such as `Limit:90 Allocated:79 Held:6 Free:11 InFlight:6`, where 73 units are allocated. `121a5fa5` fails in 21.
+**Symptom.** In about 20 of 100 seeds, also on `121a5fa5`, the check of each commit reported totals such as `Limit:90 Allocated:79 Held:6 Free:11 InFlight:6`, where 73 units were allocated.
 
-**What is known.** In a scratch build without that one check, all 100 seeds ended right for a buyer: 3 s later, 18 units were refused, 17 were granted, and one more was refused.
-So no unit stays duplicated. The imbalance appears as the simulator resumes its checks after the settlement, which suggests its own bookkeeping.
+**Cause.** The simulator, not the product. The excess always equalled `InFlight`. While a loss is unsettled, the simulator estimates `Allocated` as the limit less the free units.
+It made that estimate at the start of every settlement, also of the test's repeat, when the exact totals applied again. The surplus that was then in flight stayed in `Allocated`. No shard's counters were wrong.
 
-**Not known.** Whether that guess is right, or units are briefly counted twice. No check was changed.
+**Fix.** The estimate is made only while a loss is unsettled. The check is unchanged, and passes in seeds 0 to 199.
+
+**Test.** `TestRepeatedSettlementKeepsTheTotalsBalanced`.

@@ -133,6 +133,8 @@ func (simulator *Simulator) Recover(options disaster.RecoverOptions) ([]disaster
 func (simulator *Simulator) Settle(options disaster.SettleOptions) (disaster.SettleResult, error) {
 	if !options.IsDryRun {
 		simulator.recordFault("settle")
+	}
+	if simulator.loss.isUnsettled && !options.IsDryRun {
 		clear(simulator.loss.retiredShards)
 		simulator.sampleFreeUnits()
 	}
@@ -169,6 +171,7 @@ func (simulator *Simulator) observeDuringLoss(process *process, replicas *shard.
 	})
 }
 
+// sampleFreeUnits counts the units in flight as allocated, so it must not run while updatePool maintains the totals.
 func (simulator *Simulator) sampleFreeUnits() {
 	shards := slices.AppendSeq(slices.Collect(maps.Values(simulator.committed.shards)), maps.Values(simulator.loss.retiredShards))
 	for name, pool := range simulator.committed.pools {

@@ -70,8 +70,18 @@ func newCutOffSite(t *testing.T, seed uint64, hasOrigin bool) (_ *scenario, lost
 
 func TestSiteThatWasCutOffIsRecoveredAndSettled(t *testing.T) {
 	t.Parallel()
+	requireSettlementOfCutOffSite(t, 1)
+}
+
+// With this seed, the surplus is in flight when the settlement is repeated.
+func TestRepeatedSettlementKeepsTheTotalsBalanced(t *testing.T) {
+	t.Parallel()
+	requireSettlementOfCutOffSite(t, 13)
+}
+
+func requireSettlementOfCutOffSite(t *testing.T, seed uint64) {
 	for _, hasOrigin := range []bool{true, false} {
-		scenario, lostSite, otherSite := newCutOffSite(t, 1, hasOrigin)
+		scenario, lostSite, otherSite := newCutOffSite(t, seed, hasOrigin)
 		nodes := scenario.ListSiteNodes(lostSite)
 		order, hold := makeGrant(scenario.MakeID(lostSite), 10), makeHold(scenario.MakeID(lostSite), 4, time.Hour)
 		extended, refund := makeHold(scenario.MakeID(lostSite), 2, time.Second), makeRelease(order.ID, "refund", 3)
