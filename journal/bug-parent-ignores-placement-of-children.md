@@ -1,14 +1,19 @@
-# A parent ignores the placement of its children
+# A parent ignored the placement of its children
 
-**Found by** a model that tested a shop's workflows, on real processes. The bug is open.
+**Found by** a model that tested a shop's workflows, on real processes.
 
-**Symptom.** A site had 90% of each section by a placement. During a cut it sold only a fifth of their venue, which had no placement. Nothing said that it needed one.
+**Symptom.** An import gave a site 90% of each section. During a cut it sold only a fifth of their venue, which had no placement. Nothing said that it needed one.
 
 **Cause.** A placement belongs to one pool, and a grant needs rights of every ancestor.
 
-**Mitigation.** `pool import` names each ancestor without weights, and the manual states the rule.
+**First attempt.** The import only warned, which fixed nothing. Placing the ancestors had been rejected because a later import could not tell those weights from an operator's.
+It can: an ancestor's weights count as derived while they equal what its children's current weights and limits give. Nothing is stored.
 
-**Rejected without a trial.** If the import placed the ancestors, a later import could not tell those weights from an operator's, and the API would still lack them.
-A fix needs a parent's broker to learn its children's targets, which is a new message and a new policy.
+**Fix.** `pool import` gives an ancestor whose children all have weights the sum of their shares, and updates it with them.
 
-**Tests.** `TestKnownBugCutOffSiteSellsItsPlacedChild`, `TestListUnplacedAncestors`.
+**Cost.** One placement call per ancestor. After an adjustment of a child, or a placement of one by hand, the ancestor's weights count as an operator's, and stay.
+
+**Still open.** A placement call changes only its pool, as the API says. Beside a child that follows demand, weights on the parent would stop that child's sales in a cut, so the import only warns.
+Both need a parent's broker to learn its children's targets, which is a new message and a new policy.
+
+**Tests.** `TestImportPlacesTheParentOfPlacedPools` and `TestPlanAncestorWeights`; for the open part, `TestKnownBugCutOffSiteSellsItsPlacedChild`.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/escrowd/escrowd/client"
@@ -9,22 +10,87 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-// listUnplacedAncestors returns the sorted names of the pools that have no weights after an import, and are ancestors of a row that has some.
-func listUnplacedAncestors(rows []poolcsv.Row, pools []client.Pool) []string {
-	parents, isPlaced := map[string]string{}, map[string]bool{}
+// derivedWeightTotal is the approximate sum of an ancestor's derived weights.
+const derivedWeightTotal = 1000
+
+// planAncestorWeights returns the weights that the ancestors of the rows with weights need, since a grant also takes their units.
+// An ancestor keeps any weights that were not derived from its children. unplacedNames are the ancestors that remain without weights
+// because one of their children follows demand, which weights would prevent.
+func planAncestorWeights(rows []poolcsv.Row, pools []client.Pool) (weightsByName map[string]map[string]int64, unplacedNames []string) {
+	current, planned := map[string]client.Pool{}, map[string]client.Pool{}
 	for _, pool := range pools {
-		parents[pool.Name], isPlaced[pool.Name] = pool.Parent, len(pool.SiteWeights) > 0
+		current[pool.Name], planned[pool.Name] = pool, pool
 	}
+	hasRowWeights := map[string]bool{}
 	for _, row := range rows {
-		parents[row.Name], isPlaced[row.Name] = row.Parent, isPlaced[row.Name] || len(row.SiteWeights) > 0
+		pool, exists := current[row.Name]
+		if !exists {
+			pool = client.Pool{Name: row.Name, Parent: row.Parent, Limit: row.Limit}
+		}
+		if len(row.SiteWeights) > 0 {
+			pool.SiteWeights, hasRowWeights[row.Name] = selectPositiveWeights(row.SiteWeights), true
+		}
+		planned[row.Name] = pool
 	}
-	unplaced := map[string]bool{}
-	for _, row := range rows {
-		for name, level := row.Parent, 1; name != "" && len(row.SiteWeights) > 0 && level < protocol.MaxPoolLevels; name, level = parents[name], level+1 {
-			if !isPlaced[name] {
-				unplaced[name] = true
+	currentChildren, plannedChildren := listChildNames(current), listChildNames(planned)
+	weightsByName, isUnplaced, level := map[string]map[string]int64{}, map[string]bool{}, hasRowWeights
+	// A pool is visited once per depth of its descendants, and the last visit sees all of their weights.
+	for range protocol.MaxPoolLevels - 1 {
+		parents := map[string]bool{}
+		for name := range level {
+			if _, exists := planned[planned[name].Parent]; exists {
+				parents[planned[name].Parent] = true
 			}
 		}
+		for _, name := range slices.Sorted(maps.Keys(parents)) {
+			pool, currentWeights := planned[name], current[name].SiteWeights
+			if hasRowWeights[name] || len(currentWeights) > 0 && !maps.Equal(currentWeights, sumChildShares(current, currentChildren[name])) {
+				continue
+			}
+			weights := sumChildShares(planned, plannedChildren[name])
+			if isUnplaced[name] = weights == nil && len(currentWeights) == 0; weights != nil {
+				pool.SiteWeights, weightsByName[name] = weights, weights
+				planned[name] = pool
+			}
+		}
+		level = parents
 	}
-	return slices.Sorted(maps.Keys(unplaced))
+	maps.DeleteFunc(weightsByName, func(name string, weights map[string]int64) bool {
+		return maps.Equal(weights, current[name].SiteWeights)
+	})
+	maps.DeleteFunc(isUnplaced, func(_ string, isUnplaced bool) bool { return !isUnplaced })
+	return weightsByName, slices.Sorted(maps.Keys(isUnplaced))
+}
+
+// listChildNames sorts each pool's children, so that their sum is rounded alike in every run.
+func listChildNames(pools map[string]client.Pool) map[string][]string {
+	childNames := map[string][]string{}
+	for _, name := range slices.Sorted(maps.Keys(pools)) {
+		childNames[pools[name].Parent] = append(childNames[pools[name].Parent], name)
+	}
+	return childNames
+}
+
+// sumChildShares returns weights in proportion to each site's units of the named pools, or nil if one of them has no weights.
+func sumChildShares(pools map[string]client.Pool, names []string) map[string]int64 {
+	siteUnits, totalUnits := map[string]float64{}, 0.0
+	for _, name := range names {
+		pool, totalWeight := pools[name], int64(0)
+		for _, weight := range pool.SiteWeights {
+			totalWeight += weight
+		}
+		if totalWeight == 0 {
+			return nil
+		}
+		units := float64(max(1, pool.Limit))
+		for site, weight := range pool.SiteWeights {
+			siteUnits[site] += units * float64(weight) / float64(totalWeight)
+		}
+		totalUnits += units
+	}
+	weights := map[string]int64{}
+	for site, units := range siteUnits {
+		weights[site] = max(1, int64(math.Round(derivedWeightTotal*units/totalUnits)))
+	}
+	return weights
 }
