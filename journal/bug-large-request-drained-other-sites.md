@@ -9,9 +9,6 @@ reported a rate, which one request does not have.
 
 **Fix.** A transfer for a waiting request also schedules the restore, or a placed pool's rounds. The request to every site is unchanged, since it bounds the wait by one round trip.
 
-**Cost.** One restore per donor, 3 s after its last such transfer. A donor that is cut off then lost its restore at first. It now postpones it until it reaches another site, which costs a timer every 3 s and no message.
+**Cost.** One restore per donor, 3 s after its last such transfer. The timer is volatile, so a donor whose leader changes in those 3 s does not restore; nor does one that is cut off then, unless the pool is placed.
 
-**Still open.** The timer is volatile, so a donor whose leader changes in those 3 s does not restore. A new leader cannot tell a drained site from one that its creation's weights or demand left with little,
-so a fix needs a stored row for every donation.
-
-**Test.** `TestSitesRegainUnitsAfterOneLargeRequest`, `TestDonorRegainsUnitsAfterACutFollowsALargeRequest`; for the open part, `TestKnownBugDonorStaysDrainedAfterALeaderChangeFollowsALargeRequest`.
+**Test.** `TestSitesRegainUnitsAfterOneLargeRequest`.

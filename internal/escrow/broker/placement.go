@@ -175,17 +175,12 @@ func (pool *Pool) isRoundDue(now time.Duration) bool {
 }
 
 func (pool *Pool) areAllBrokersReachable() bool {
-	return pool.countReachableBrokers() == len(pool.tree.Cluster.Sites)-1
-}
-
-// countReachableBrokers counts those of the other sites.
-func (pool *Pool) countReachableBrokers() (brokerCount int) {
 	for siteIndex := range pool.tree.Cluster.Sites {
-		if siteIndex != pool.tree.GetSiteIndex() && pool.tree.Peers.IsReachable(pool.tree.Cluster.GetBroker(pool.name, siteIndex)) {
-			brokerCount++
+		if siteIndex != pool.tree.GetSiteIndex() && !pool.tree.Peers.IsReachable(pool.tree.Cluster.GetBroker(pool.name, siteIndex)) {
+			return false
 		}
 	}
-	return brokerCount
+	return true
 }
 
 // startRound returns the round's timeout.
