@@ -12,7 +12,10 @@ import (
 
 func (current *importer) importAdditions() error {
 	calls := current.imported.Calls
-	for _, isSelected := range []func(*protocol.ImportedCall) bool{(*protocol.ImportedCall).IsSuccess, current.isProvenAddition} {
+	mayPrecedeConfirm := func(call *protocol.ImportedCall) bool {
+		return call.IsSuccess() && (call.Response == nil || call.Response.Grant.State != protocol.StateConfirmed)
+	}
+	for _, isSelected := range []func(*protocol.ImportedCall) bool{mayPrecedeConfirm, (*protocol.ImportedCall).IsSuccess, current.isProvenAddition} {
 		for index := range calls {
 			if current.isApplied[index] || calls[index].Request.Operation != protocol.OperationAmend || !isSelected(&calls[index]) {
 				continue
@@ -22,8 +25,25 @@ func (current *importer) importAdditions() error {
 				return err
 			}
 		}
+		if err := current.importConfirmIfComplete(); err != nil {
+			return err
+		}
 	}
 	return current.verifyQuantities()
+}
+
+// importConfirmIfComplete keeps later additions out of the events of a confirm, once the hold has all units that its response shows.
+func (current *importer) importConfirmIfComplete() error {
+	calls := current.imported.Calls
+	hasLaterAddition := slices.ContainsFunc(calls, func(call protocol.ImportedCall) bool {
+		return call.Request.Operation == protocol.OperationAmend && call.ListReportedItems() != nil && call.Response.Grant.State == protocol.StateConfirmed && hasAddition(&call.Request)
+	})
+	for index := 0; hasLaterAddition && current.record.State == protocol.StateHeld && index < len(calls); index++ {
+		if reported := calls[index].ListReportedItems(); calls[index].Request.Operation == protocol.OperationConfirm && reported != nil && current.hasQuantities(reported) {
+			return current.applyCallAt(index, &calls[index])
+		}
+	}
+	return nil
 }
 
 func findReportedQuantities(calls []protocol.ImportedCall) map[string]int64 {

@@ -23,12 +23,14 @@ func (current *importer) applyReportedState() {
 	}
 }
 
+func (current *importer) hasQuantities(items []protocol.Item) bool {
+	return !slices.ContainsFunc(items, func(item protocol.Item) bool { return item.Quantity > current.record.getPoolQuantity(item.Pool) })
+}
+
 // verifyQuantities fails if a response shows units that the record has never had.
 func (current *importer) verifyQuantities() error {
 	for index := range current.imported.Calls {
-		if slices.ContainsFunc(current.imported.Calls[index].ListReportedItems(), func(item protocol.Item) bool {
-			return item.Quantity > current.record.getPoolQuantity(item.Pool)
-		}) {
+		if !current.hasQuantities(current.imported.Calls[index].ListReportedItems()) {
 			current.callIndex = index
 			return conflictError("the response has units that no line adds; add the line of each amendment")
 		}

@@ -58,17 +58,16 @@ func (current *importer) listLostCalls() (*historySearch, error) {
 	return search, nil
 }
 
-// applyLostCalls applies the history that explains the responses, if an unanswered write can be a part of it, or if a result
-// that no body shows depends on the order of the additions. Otherwise, or if
-// the file lacks a release or has two histories of a rollback, it applies only the additions.
+// applyLostCalls applies the history that explains the responses, if an unanswered write can be a part of it, or if the results
+// and the events depend on the order of an addition. Otherwise, or if the file lacks a release or has two histories of a
+// rollback, it applies only the additions.
 func (current *importer) applyLostCalls() error {
 	search, err := current.listLostCalls()
 	if err != nil {
 		return err
 	}
 	current.restoreExpiredHold(search.acknowledged)
-	lacksBody := slices.ContainsFunc(search.acknowledged, func(index int) bool { return search.calls[index].Response == nil })
-	if len(search.unanswered) == 0 && (!lacksBody || !slices.ContainsFunc(search.acknowledged, search.isAddition)) {
+	if len(search.unanswered) == 0 && !slices.ContainsFunc(search.acknowledged, search.isAddition) {
 		return current.importAdditions()
 	}
 	if !search.findHistory(newOrderModel(&current.record)) {
