@@ -9,6 +9,8 @@ After an adjustment with such an id, the repeat of the cancel got `422` instead 
 
 **Fix.** A choice is cancelled if any option is within a scope that has closed the id. An adjustment leaves the scope's earlier results in force.
 
-**Cost.** Such a token can close the id of another seller's choice that lists one of its pools. After a grant outside its scope, its repeat still gets `403`.
+**Cost.** Such a token can close the id of another seller's choice that lists one of its pools.
 
-**Test.** `TestScopedCancelClosesIDForChoiceWithOptionInScope`, `TestScopedCancelIsReplayedAfterAdjustmentWithItsID`.
+The first fix left a `403` for the repeat after a grant outside the scope. The id now stays unused for a scope that has closed it, so its calls never reach the other seller's record.
+
+**Test.** `TestScopedCancelClosesIDForChoiceWithOptionInScope`, `TestScopedCancelIsReplayedAfterAdjustmentWithItsID`, `TestScopedCancelIsReplayedAfterAGrantOfAnotherScope`.

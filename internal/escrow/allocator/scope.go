@@ -6,7 +6,8 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
-// admitScope reports whether the id of a call is unused, or has a grant within the call's scope. If not, it refuses the call.
+// admitScope reports whether the id of a call is unused, or has a grant within the call's scope, or was closed for that
+// scope. If not, it refuses the call.
 func (calls *callTable) admitScope(current *call) bool {
 	request := &current.request
 	record, _, err := calls.ledger.GetRecord(request.ID)
@@ -21,21 +22,25 @@ func (calls *callTable) admitScope(current *call) bool {
 	} else if record.IsAdjustment { // It has no channel.
 		grant.Channel = request.Scope.Channel
 	}
-	if !request.Scope.HasGrant(&grant) {
+	isOutOfScope := !request.Scope.HasGrant(&grant)
+	if calls.recordError(calls.applyScopedID(current, &record, isOutOfScope)) {
+		return false
+	}
+	if isOutOfScope && current.clientID == "" {
 		calls.completeWithCode(current, protocol.CodeOutOfScope)
 		return false
 	}
-	return !calls.recordError(calls.applyScopedID(current, &record))
+	return true
 }
 
 // applyScopedID redirects a call that would close an id for other scopes: see ledger.ResolveScopedID.
-func (calls *callTable) applyScopedID(current *call, record *ledger.Record) error {
+func (calls *callTable) applyScopedID(current *call, record *ledger.Record, isOutOfScope bool) error {
 	request := &current.request
 	// A leader of version 8 would grant an id with a scoped closure. No leader grants an unsafe one.
 	if !request.Scope.SharesIDs || calls.GetClusterVersion() < protocol.Version9 || !pathname.IsSafe(request.ID) {
 		return nil
 	}
-	scopedID, err := calls.ledger.ResolveScopedID(request, record)
+	scopedID, err := calls.ledger.ResolveScopedID(request, record, isOutOfScope)
 	if scopedID != "" {
 		current.clientID, request.ID = request.ID, scopedID
 	}

@@ -57,10 +57,10 @@ func mayGrantInScope(request *protocol.Request, scope protocol.GrantScope) bool 
 }
 
 // ResolveScopedID returns the id under which request must run, or "" for request.ID, whose record is record. A write to an
-// unused id saves the closure for request.Scope.
-func (ledger *Ledger) ResolveScopedID(request *protocol.Request, record *Record) (scopedID string, err error) {
+// unused id saves the closure for request.Scope, after which the id stays unused for that scope even if record isOutOfScope.
+func (ledger *Ledger) ResolveScopedID(request *protocol.Request, record *Record, isOutOfScope bool) (scopedID string, err error) {
 	isUnused, isWrite := record.Outcome == 0, isWriteToGrant(request)
-	if !isUnused && record.Outcome != protocol.OutcomeCancelled && !record.IsAdjustment || !isWrite && request.Operation != protocol.OperationGetGrant {
+	if !isUnused && !isOutOfScope && record.Outcome != protocol.OutcomeCancelled && !record.IsAdjustment || !isWrite && request.Operation != protocol.OperationGetGrant {
 		return "", nil
 	}
 	marker, _, err := ledger.getRefusalMarker(request.ID)
@@ -73,7 +73,7 @@ func (ledger *Ledger) ResolveScopedID(request *protocol.Request, record *Record)
 		ledger.putRefusalMarker(request.ID, marker)
 	}
 	scoped := *request
-	if scoped.ID = GetRefusalMarkerKey(request.ID) + "\x00#" + strconv.Itoa(index); isUnused {
+	if scoped.ID = GetRefusalMarkerKey(request.ID) + "\x00#" + strconv.Itoa(index); isUnused || isOutOfScope && !record.IsAdjustment {
 		return scoped.ID, nil
 	}
 	// The id has since been cancelled for every scope, or used by an adjustment. Only the results from before that are under the scoped id.

@@ -19,19 +19,6 @@ func TestKnownBugRestrictedGrantTakesTheIDOfAnotherScope(t *testing.T) {
 	})
 }
 
-// See journal/bug-scoped-cancel-is-contradicted.md.
-func TestKnownBugScopedCancelIsNotReplayedAfterAGrantOfAnotherScope(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "is out of scope", func(t *testing.T) {
-		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 10)
-		scenario.createPoolAt(0, "other", 10)
-		cancel := scenario.cancelUnusedID()
-		scenario.expectCode(protocol.CodeOK, 0, makePoolGrant(cancel.ID, "other", 1))
-		repeat := scenario.Execute(0, cancel)
-		scenario.require(repeat.Response.Code != protocol.CodeOutOfScope, "the repeat of the cancel of id=%q is out of scope, expected a replay", cancel.ID)
-	})
-}
-
 // See journal/bug-feed-reveals-hidden-grants.md.
 func TestKnownBugFeedShowsTheEventsOfAGrantThatAnAmendmentHasHidden(t *testing.T) {
 	t.Parallel()

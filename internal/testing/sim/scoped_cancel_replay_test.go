@@ -38,3 +38,21 @@ func TestScopedCancelIsReplayedAfterAdjustmentWithItsID(t *testing.T) {
 		scenario.expectCancelReplay(cancel)
 	}
 }
+
+func TestScopedCancelIsReplayedAfterAGrantOfAnotherScope(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 10)
+	scenario.createPoolAt(0, "other", 10)
+	for quantity, code := range []protocol.Code{protocol.CodeOK, protocol.CodeSoldOut} {
+		cancel := scenario.cancelUnusedID()
+		scenario.expectCode(code, 0, makePoolGrant(cancel.ID, "other", int64(1+10*quantity)))
+		scenario.expectCancelReplay(cancel)
+
+		release := makeRelease(cancel.ID, "new", 0)
+		release.Scope = cancel.Scope
+		scenario.expectCode(protocol.CodeOK, 0, release)
+		cancel.Scope = &protocol.GrantScope{PoolPrefix: "third", SharesIDs: true}
+		scenario.expectCode(protocol.CodeOutOfScope, 0, cancel)
+	}
+	scenario.expectAllocated(map[string]int64{"other": 1})
+}
