@@ -12,6 +12,9 @@ import (
 // stoppedShardTimeout outlasts an election, so that a shard which serves is not retired.
 const stoppedShardTimeout = 3 * time.Second
 
+// firstCopyTimeout outlasts an election and the selection of a holder, and bounds the delay of a forced recovery.
+const firstCopyTimeout = 5 * time.Second
+
 // RecoverOptions are the parameters of Recover.
 type RecoverOptions struct {
 	Shards []topology.ShardID
@@ -79,6 +82,8 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards []topology.Sh
 	}
 	if err == nil && !options.IsForced {
 		retired, err = c.listStoppedShards(retired, stoppedShardTimeout, nil)
+	} else if err == nil && !options.AcceptsLoss {
+		err = c.awaitHolderRecords(retired)
 	}
 	if err != nil || len(retired) == 0 {
 		return shards, err
@@ -93,6 +98,21 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards []topology.Sh
 		err = c.surveyNodes(false)
 	}
 	return shards, err
+}
+
+// awaitHolderRecords lets shards that serve finish their first off-site copy, as after a creation or an upgrade. A retired
+// shard makes none, and selectSource cannot distinguish a record that never existed from a lost one.
+func (c *Coordinator) awaitHolderRecords(shards []topology.ShardID) (err error) {
+	coversAllShards := !slices.ContainsFunc(c.Cluster.ListShards(), func(other topology.ShardID) bool { return !slices.Contains(shards, other) })
+	lacksRecord := func(shard topology.ShardID) bool { return c.findLastHolderRecord(shard).Session == protocol.CopySession{} }
+	for startedAt := c.Environment.GetTime(); err == nil && c.Environment.GetTime()-startedAt < firstCopyTimeout; {
+		if len(c.Cluster.Sites) == 1 || coversAllShards || !slices.ContainsFunc(shards, lacksRecord) {
+			break
+		}
+		c.Environment.Sleep(retryInterval)
+		err = c.surveyNodes(false)
+	}
+	return err
 }
 
 // listStoppedShards returns those of shards that do not respond within timeout. Meanwhile it asks founders to create theirs.

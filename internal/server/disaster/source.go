@@ -112,20 +112,27 @@ func (c *Coordinator) hasPrefix(source Source, prefix protocol.LogPosition) (has
 	return hasPrefix, err
 }
 
+// findLastHolderRecord returns the zero value if no responding node has a record of shard.
+func (c *Coordinator) findLastHolderRecord(shard topology.ShardID) (last protocol.HolderRecord) {
+	for _, node := range c.listRespondingNodes() {
+		for _, record := range c.nodes[node].HolderRecords {
+			if record.ID.Shard == shard && record.Session.Compare(last.Session) > 0 {
+				last = record
+			}
+		}
+	}
+	return last
+}
+
 // findMissingHolder returns "" if sources include the copy of the shard's last recorded session, and no record can be hidden.
 func (c *Coordinator) findMissingHolder(shard topology.ShardID, sources []Source) (problem string) {
-	var last protocol.HolderRecord
+	last := c.findLastHolderRecord(shard)
 	for siteIndex, site := range c.Cluster.Sites {
 		var missingNames []string
 		respondingCount := 0
 		for index, node := range site.Nodes {
-			if report := c.nodes[topology.MakeNodeID(siteIndex, index)]; report != nil {
+			if c.nodes[topology.MakeNodeID(siteIndex, index)] != nil {
 				respondingCount++
-				for _, record := range report.HolderRecords {
-					if record.ID.Shard == shard && record.Session.Compare(last.Session) > 0 {
-						last = record
-					}
-				}
 			} else if !node.IsRemoved() {
 				missingNames = append(missingNames, node.Name)
 			}
