@@ -22,7 +22,4 @@ Earlier builds ignore the file, so it has no gate.
 **Tests.** `TestCopyThatHasLostRecordsDoesNotCountAsComplete` and `TestRecoveryNeedsConsentOnlyIfAHoldersJournalLacksSyncedFrames`. `TestCopyKeepsSyncedWholeBatchesThroughPowerLosses` checks
 that no power loss counts as damage. That test looped forever if the last batch survived a power loss without its callback; it now also counts the sync of an empty update at the log's end.
 
-## The change `953712de` was reverted
-
-With it, `TestLoadedDirectoriesReplayEveryResponse/format=2/seed=5` failed in the long tests: soon after an upgrade, `recover` asked for `--accept-loss` because no node had recorded a copy's holder.
-Whether the change caused that or only shifted the timing was not diagnosed. What this file says of that change does not apply to the code, and its two bugs are open again, with their expected failures.
+**Reverted once.** A long test failed with this fix, which had only shifted the timing of [another bug](bug-forced-recovery-before-first-copy.md).

@@ -21,7 +21,4 @@ Voters on snapshots from before the shard's first election still depend on the n
 
 **Test.** `TestRestoredShardHaltsOnTheCopyOfAFormerHolder`.
 
-## The change `953712de` was reverted
-
-With it, `TestLoadedDirectoriesReplayEveryResponse/format=2/seed=5` failed in the long tests: soon after an upgrade, `recover` asked for `--accept-loss` because no node had recorded a copy's holder.
-Whether the change caused that or only shifted the timing was not diagnosed. What this file says of that change does not apply to the code, and its two bugs are open again, with their expected failures.
+**Reverted once.** A long test failed with this fix, which had only shifted the timing of [another bug](bug-forced-recovery-before-first-copy.md).

@@ -47,7 +47,7 @@ type Copy struct {
 	callbacks       []func(error)
 	compaction      copyCompaction
 	err             error
-	// journalErr is set if OpenCopy has dropped the frames after a damaged one.
+	// journalErr is set if OpenCopy has found that the journal lacks synced frames.
 	journalErr error
 }
 
@@ -56,6 +56,7 @@ func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
 	// The journal may be readable and yet not durable, so the first Sync is a checkpoint.
 	c := &Copy{storage: s, needsCheckpoint: true}
 	var journal []byte
+	var synced protocol.StoredCopy
 	s.Executor.Submit(func() (err error) {
 		saved, err := readState(s.FS, id)
 		if err != nil {
@@ -64,6 +65,9 @@ func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
 		c.current, c.completeAtMillis = saved.StoredCopy, saved.completeAtMillis
 		if journal, err = storage.ReadFile(s.FS, formatFileName(id, journalSuffix)); err != nil {
 			return err
+		}
+		if !s.IsBackup {
+			synced = readSyncedState(s.FS, id)
 		}
 		end := c.current.End
 		c.records, err = recordlog.Open(s.FS, s.Executor, formatFileName(id, recordsSuffix),
@@ -80,7 +84,8 @@ func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
 			}
 		}
 		c.current.End = c.GetReceivedEnd()
-		if c.journalErr = verifyJournalEnd(id, journal, c.current.End.Length); c.journalErr != nil {
+		c.journalErr = cmp.Or(verifyJournalEnd(id, journal, c.current.End.Length), verifySyncedLength(c.current, synced))
+		if c.journalErr != nil {
 			if s.IsBackup { // An earlier release may have written it.
 				done(nil, errors.Join(c.journalErr, c.Close()))
 				return
@@ -191,7 +196,7 @@ func (c *Copy) startWrite() {
 	case c.needsCheckpoint || c.storage.IsBackup || c.journalSize+int64(getFrameSize(len(payload))) > journalLimit:
 		c.writeCheckpoint(state, finish)
 	default:
-		c.writeFrame(payload, finish)
+		c.writeFrame(payload, state, finish)
 	}
 }
 
@@ -216,17 +221,21 @@ func (c *Copy) writeCheckpoint(state protocol.StoredCopy, done func(error)) {
 	})
 }
 
-func (c *Copy) writeFrame(payload []byte, done func(error)) {
+func (c *Copy) writeFrame(payload []byte, state protocol.StoredCopy, done func(error)) {
 	name, offset := formatFileName(c.current.ID, journalSuffix), c.journalSize
 	c.journalSize += int64(getFrameSize(len(payload)))
 	c.storage.Executor.Submit(func() error {
-		return storage.UseFile(c.storage.FS, name, func(file disk.File) error {
+		err := storage.UseFile(c.storage.FS, name, func(file disk.File) error {
 			if failpoint.IsEnabled("copy_acknowledged_without_sync") {
 				_, err := file.WriteAt(encodeFrame(payload), offset)
 				return err
 			}
 			return disk.WriteAndSync(file, encodeFrame(payload), offset)
 		})
+		if err != nil {
+			return err
+		}
+		return writeSyncedState(c.storage.FS, state)
 	}, done)
 }
 

@@ -21,6 +21,7 @@ const (
 	stateSuffix   = ".state"
 	journalSuffix = ".journal"
 	freedSuffix   = ".freed"
+	syncedSuffix  = ".synced"
 
 	sizeFieldBytes = 4
 	// A copy leaves 1/spaceReserveDivisor of the disk, up to maxSpaceReserve, to the node's own replicas, in addition to their reserve.
@@ -80,7 +81,7 @@ func writeState(fs disk.FS, state savedState) error {
 // removeFiles leaves a valid copy after a crash at any step.
 func removeFiles(fs disk.FS, id protocol.CopyID) error {
 	remove := func(suffix string) error { return storage.IgnoreNotExist(fs.Remove(formatFileName(id, suffix))) }
-	if err := errors.Join(remove(journalSuffix), remove(freedSuffix), fs.SyncDirectory()); err != nil {
+	if err := errors.Join(remove(journalSuffix), remove(freedSuffix), remove(syncedSuffix), fs.SyncDirectory()); err != nil {
 		return err
 	}
 	if err := writeState(fs, savedState{StoredCopy: protocol.StoredCopy{ID: id}}); err != nil {

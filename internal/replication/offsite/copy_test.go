@@ -60,6 +60,7 @@ func TestCopyKeepsSyncedWholeBatchesThroughPowerLosses(t *testing.T) {
 				target = opened
 			})
 			executor.Drain()
+			requireNoError(t, target.journalErr)
 			if length := target.GetState().End.Length; length < syncedLength || !slices.Contains(log.batchEnds, length) {
 				t.Fatalf("seed=%d: length=%d, expected the end of a batch at or after syncedLength=%d", seed, length, syncedLength)
 			}
@@ -71,7 +72,8 @@ func TestCopyKeepsSyncedWholeBatchesThroughPowerLosses(t *testing.T) {
 						t.Fatalf("seed=%d: a duplicate has error=%v, expected a mismatch", seed, err)
 					}
 					target.Sync(func(err error) {
-						if requireNoError(t, err); update.EndsBatch {
+						// The last batch can survive a power loss without its callback, and then only empty updates follow.
+						if requireNoError(t, err); update.EndsBatch || update.End.Length == log.GetRecordLength() {
 							syncedLength = update.End.Length
 						}
 					})

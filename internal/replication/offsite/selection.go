@@ -131,9 +131,12 @@ func (s *Sender) addRoundCandidates() {
 }
 
 // queryAllNodes looks for the last leader's holder, which is no candidate if the candidates were down when it was selected.
+// Its copy may be the only evidence of a rollback, so advanceSelection repeats each query until the node responds.
 func (s *Sender) queryAllNodes() {
 	for _, node := range s.config.Cluster.ListNodes() {
-		if node.GetSiteIndex() != s.id.Shard.GetSiteIndex() && !s.config.Cluster.GetNode(node).Drained && !slices.Contains(s.candidates, node) {
+		if node.GetSiteIndex() != s.id.Shard.GetSiteIndex() && !s.config.Cluster.GetNode(node).IsRemoved() &&
+			!slices.ContainsFunc(s.peers, func(known *peer) bool { return known.node == node }) {
+			s.peers = append(s.peers, &peer{node: node, mayHaveCopy: true})
 			s.config.Send(node, protocol.CopyMessage{Kind: protocol.CopyQuery, ID: s.id, Session: s.sessionID})
 		}
 	}

@@ -26,6 +26,8 @@ const (
 	maxHolderTimeout = 12 * time.Second
 	// compactionInterval lets a series of deletions share a compaction of the copy.
 	compactionInterval = 10 * time.Second
+	// An incarnation's leader of firstLeaderTerm has no predecessor, and so no former holder to find.
+	firstLeaderTerm = 1
 )
 
 // LeaderLog is the Log of a Sender. shard.Leadership implements it.
@@ -162,7 +164,7 @@ func (s *Sender) beginSession(holder topology.NodeID, holderEnd protocol.LogPosi
 		s.session.probeAt = s.now + probeInterval
 	}
 	s.roundCount, s.queryAt = 0, s.now+minCleanupInterval
-	if s.sessionID.Sequence == 1 && length-holderEnd.Length > maxResumeBytes {
+	if _, term := protocol.SplitTerm(s.sessionID.Term); s.sessionID.Sequence == 1 && (term > firstLeaderTerm || length-holderEnd.Length > maxResumeBytes) {
 		s.queryAllNodes()
 	}
 	s.config.Logger.Info("copying the record log to another site", "shard", s.config.Cluster.FormatShard(s.id.Shard),
