@@ -15,10 +15,13 @@ A model that read the code suspected the same of a clock that was ahead.
 **Failed attempts.** The first version trusted the record's time after the holder's restart and for a backup, which was wrong with a clock that was 70 s ahead. It also made the time unknown for every halted shard,
 which the runbook's test noticed.
 
-**Not covered.** With only a surviving replica, as in a cluster of one site, or with an earlier release's backup, a clock that was ahead by less than the time until the recovery is not noticed: no other clock saw the log's end.
-Nor is a rollback that nothing revealed before the disks were destroyed. A leader of an earlier build does not save the limit, so only the first run applies it.
+**A surviving replica, or an earlier release's backup.** Both still gave the record's time, which was two minutes late in a test. A replica now remembers, on its monotonic clock, the arrival of the last append whose commit index it has applied,
+or its own last commit as the leader. It reports that as a holder does. One rule remains: the time is unknown unless a surviving clock saw the log complete. So a survivor that has restarted since, and an earlier release's backup, need all calls.
+A heartbeat would not do, since its commit index is limited to the follower's log.
+
+**Not covered.** A rollback that nothing revealed before the disks were destroyed. A leader of an earlier build does not save the limit, so only the first run applies it.
 
 **Cost.** A recovery asks for all calls if the shard has stalled on intact disks, or the holder has restarted since the loss. Two messages, the first record and a backup's state file have more fields, which an earlier build ignores.
 
-**Tests.** `TestKnownUntilIsUnknownAfterAForcedRecovery`, `TestKnownUntilIsUnknownIfTheRecoveryNeededConsent`, `TestKnownUntilPrecedesLostWritesAlthoughAClockWasAhead`
-and `TestKnownUntilOfABackupPrecedesLostWritesAlthoughAClockWasAhead`.
+**Tests.** `TestKnownUntilIsUnknownAfterAForcedRecovery`, `TestKnownUntilIsUnknownIfTheRecoveryNeededConsent`, `TestKnownUntilPrecedesLostWritesAlthoughAClockWasAhead`,
+`TestKnownUntilOfABackupPrecedesLostWritesAlthoughAClockWasAhead`, `TestKnownUntilOfAReplicaPrecedesLostWritesAlthoughAClockWasAhead` and `TestKnownUntilOfABackupWithoutATimeIsUnknown`.

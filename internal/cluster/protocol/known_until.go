@@ -5,7 +5,7 @@ import "time"
 //go:generate go tool msgp -file known_until.go -io=false -tests=false
 //msgp:vartuple CopyAge KnownUntilLimit
 
-// CopyAge is the time since a holder last had all that its leader had committed, on the holder's monotonic clock.
+// CopyAge is the time since a holder or a retired replica last had all that its leader had committed, on that node's monotonic clock.
 type CopyAge struct {
 	ID  CopyID
 	Age time.Duration

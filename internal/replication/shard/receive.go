@@ -113,6 +113,9 @@ func (r *replica) admitLeaderMessage(from group.MemberID, message *raftMessage) 
 	} else if isOffer {
 		r.acceptSnapshotOffer(from, message.Term)
 	}
+	if !isOffer {
+		r.recordLeaderCommit(message.Commit)
+	}
 	if len(message.Entries) > 0 && r.manager.isLogPausedForCheckpoint() {
 		return false
 	}

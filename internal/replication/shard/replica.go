@@ -54,6 +54,7 @@ type replica struct {
 	// heartbeatIndex is the Index of that heartbeat, which its response repeats.
 	heartbeatIndex uint64
 	joined         joinedHistory
+	logAge         logAge
 
 	election      election
 	returnBackoff returnBackoff
@@ -207,6 +208,7 @@ func (r *replica) applyEntry(logEntry raftnode.Entry) error {
 		r.readIncarnation()
 	}
 	if r.leadership != nil {
+		r.recordLeaderCommit(r.raft.GetCommit())
 		r.leadership.commitBatch()
 	} else if r.raft.GetRole() == raftnode.Leader && logEntry.Position.Term == r.raft.GetTerm() {
 		// This is the empty entry that opens the term. Only now can all the evidence be compared with the records.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/storage"
@@ -22,6 +23,8 @@ type retiredLog struct {
 	protocol.StoredLog
 	records   *recordlog.Store
 	isOpening bool
+	// completeAt is that of logAge.
+	completeAt time.Duration
 }
 
 func getRetiredLogName(log protocol.StoredLog) string {
@@ -41,16 +44,16 @@ func (m *ReplicaManager) loadRetiredLogs() error {
 			m.config.Logger.Error("ignoring a retired record log", "file", name, "error", err)
 			continue
 		}
-		m.addRetiredLog(log)
+		m.addRetiredLog(log, 0)
 	}
 	return err
 }
 
-func (m *ReplicaManager) addRetiredLog(log protocol.StoredLog) {
+func (m *ReplicaManager) addRetiredLog(log protocol.StoredLog, completeAt time.Duration) {
 	if known := m.findRetiredLog(log); known != nil {
-		known.StoredLog = log
+		known.StoredLog, known.completeAt = log, completeAt
 	} else if log.Length > 0 {
-		m.retiredLogs = append(m.retiredLogs, &retiredLog{StoredLog: log})
+		m.retiredLogs = append(m.retiredLogs, &retiredLog{StoredLog: log, completeAt: completeAt})
 	}
 }
 

@@ -103,7 +103,7 @@ func (r *replica) finishRetirement() {
 				return
 			}
 			r.logger.Warn("retired the replica", "record_length", retired.Length)
-			m.addRetiredLog(retired)
+			m.addRetiredLog(retired, r.getCompleteTime())
 			m.replicas = slices.DeleteFunc(m.replicas, func(other *replica) bool { return other == r })
 			m.createAddedReplicas([]topology.ShardID{r.shard})
 		})

@@ -30,7 +30,7 @@ func (c *Coordinator) makeKnownUntilLimit(shard topology.ShardID, inherited *Sou
 	// A shard that is retired although most of its logs exist was not stopped by the loss of disks, and may have served on old
 	// ones. It has not if a copy continues them all.
 	mayFollowRollback := options.IsForced || 2*replicaCount > c.Cluster.ReplicaCount && isReplicaLatest
-	hasOnlyLostClocks := limit.CompleteAtMillis == 0 && inherited.Log.IsCopy && inherited.ReadChunk == nil
+	hasOnlyLostClocks := limit.CompleteAtMillis == 0
 	limit.IsUnknown = mayFollowRollback || hasOnlyLostClocks
 	return limit
 }

@@ -63,7 +63,7 @@ func (b *ShardBackup) RunPass() (addedBytes int64, err error) {
 			break
 		}
 	}
-	if readErr == nil && b.addedBytes > 0 {
+	if readErr == nil && (b.addedBytes > 0 || b.target.GetCompleteTime() == 0) {
 		b.target.SetCompleteTime(b.coordinator.convertToWallMillis(startedAt))
 	}
 	if err = b.backup.syncCopy(b.target); err == nil && readErr != nil {

@@ -121,3 +121,53 @@ func TestKnownUntilOfABackupPrecedesLostWritesAlthoughAClockWasAhead(t *testing.
 	knownUntil := scenario.getKnownUntil(disaster.RecoverOptions{Sources: sources})
 	scenario.require(!knownUntil.After(lostAt) && knownUntil.After(lostAt.Add(-time.Second)), "knownUntil=%v, and a grant was lost at %v", knownUntil, lostAt)
 }
+
+func TestKnownUntilOfAReplicaPrecedesLostWritesAlthoughAClockWasAhead(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ isLeader, restartsSurvivor bool }{"follower": {}, "leader": {isLeader: true}, "restarted": {restartsSurvivor: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const offset = 2 * time.Minute
+			scenario := newScenario(t, Config{ShardCounts: []int{3}}, 90)
+			survivor, lostNodes := initialVoters[2], initialVoters[:2]
+			if test.isLeader {
+				survivor, lostNodes = initialVoters[0], initialVoters[1:]
+			}
+			for _, id := range initialVoters {
+				scenario.SetWallOffset(id, offset)
+			}
+			scenario.grantAtShard(0, 1)
+			scenario.RunFor(time.Second)
+			heal, lostAt := scenario.Partition(lostNodes), scenario.getWallTime()
+			scenario.RunFor(2 * time.Second)
+			scenario.grantAtShard(0, 1)
+			scenario.Destroy(lostNodes...)
+			heal()
+			for _, id := range initialVoters {
+				scenario.SetWallOffset(id, 0)
+			}
+			if scenario.RunFor(offset); test.restartsSurvivor {
+				scenario.Kill(survivor)
+				scenario.Start(survivor)
+			}
+			scenario.startNodes(lostNodes)
+			knownUntil := scenario.getKnownUntil(disaster.RecoverOptions{})
+			scenario.require(!knownUntil.After(lostAt) && knownUntil.After(lostAt.Add(-2*time.Second)) != test.restartsSurvivor, "knownUntil=%v, and a grant was lost after %v", knownUntil, lostAt)
+		})
+	}
+}
+
+// The sources of an earlier release's backup have no time of their last pass.
+func TestKnownUntilOfABackupWithoutATimeIsUnknown(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3}}, 90)
+	scenario.grantAtShard(0, 1)
+	sources, err := scenario.updateBackup(disk.NewMemoryFS()).ListSources(scenario.cluster, scenario.listSiteShards(0))
+	scenario.require(err == nil, "list: %v", err)
+	for index, source := range sources {
+		sources[index] = disaster.Source{Log: source.Log, ReadChunk: source.ReadChunk}
+	}
+	scenario.destroySite(0)
+	knownUntil := scenario.getKnownUntil(disaster.RecoverOptions{Sources: sources})
+	scenario.require(knownUntil.IsZero(), "knownUntil=%v, expected an unknown time", knownUntil)
+}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -88,31 +87,6 @@ func TestKnownBugSettlementRefusesAChoiceWithoutAKnownPool(t *testing.T) {
 		scenario.network.observePacket = nil
 		scenario.replaceSite(0)
 		scenario.settle(makeFile(makeUnansweredCall(choice), refund))
-	})
-}
-
-// See journal/bug-known-until-after-lost-writes.md.
-func TestKnownBugKnownUntilOfAReplicaFollowsAClockThatWasAhead(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "is after the lost grant", func(t *testing.T) {
-		const offset = 2 * time.Minute
-		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 90)
-		for _, id := range initialVoters {
-			scenario.SetWallOffset(id, offset)
-		}
-		scenario.grantAtShard(0, 1)
-		scenario.RunFor(time.Second)
-		heal, lostAt := scenario.Partition(initialVoters[:2]), scenario.getWallTime()
-		scenario.grantAtShard(0, 1)
-		scenario.Destroy(initialVoters[:2]...)
-		heal()
-		for _, id := range initialVoters {
-			scenario.SetWallOffset(id, 0)
-		}
-		scenario.RunFor(offset)
-		scenario.startNodes(initialVoters[:2])
-		knownUntil := scenario.getKnownUntil(disaster.RecoverOptions{})
-		scenario.require(!knownUntil.After(lostAt), "knownUntil=%v is after the lost grant at %v", knownUntil, lostAt)
 	})
 }
 
