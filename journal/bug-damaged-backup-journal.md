@@ -8,6 +8,12 @@
 
 A checkpoint only at the command's end would not cover a `--follow` whose machine dies.
 
-**Cost.** A pass that adds records takes a checkpoint's flushes instead of one. In an earlier release's journal, damage to the last frame still looks like a torn write, until the next backup.
+**The last frame.** In an earlier release's journal, damage to it still looks like a torn write, so a restore from such a backup now needs `--accept-loss` for both. The bytes after the replay can also be the middle of a frame
+from before the checkpoint. A frame is therefore recognized by its sizes, by its first chunk's offset, or as a zeroed sector, and a flipped bit leaves one of those intact.
+A truncation between two frames, or random bytes over a frame's start, can equal the files of an intact backup, so no reader can detect them. They lose nothing silently, because
+[`KNOWN UNTIL` is unknown](bug-known-until-after-lost-writes.md) for every such backup, and the settlement takes all calls.
 
-**Tests.** `TestNoDamagedFileSilentlyShortensABackup`, `TestBackupReportsDamageBeforeTheLastFrameOfItsJournal`.
+**Cost.** A pass that adds records takes a checkpoint's flushes instead of one. An earlier release's backup whose machine lost power during a write needs consent.
+
+**Tests.** `TestNoDamagedFileSilentlyShortensABackup`, `TestBackupReportsDamageBeforeTheLastFrameOfItsJournal`, `TestBackupReportsDamageToTheLastFrameOfItsJournal`,
+`TestFramesFromBeforeACheckpointAreNoDamage` and `TestRestoreNeedsConsentOnlyIfTheLastFrameOfABackupIsDamaged`.

@@ -66,3 +66,49 @@ func TestBackupReportsDamageBeforeTheLastFrameOfItsJournal(t *testing.T) {
 	_, err = openDamaged(lastFrameOffset) // That is a torn write.
 	requireNoError(t, err)
 }
+
+// Earlier releases wrote a backup as a holder writes its copy.
+func TestBackupReportsDamageToTheLastFrameOfItsJournal(t *testing.T) {
+	t.Parallel()
+	fs, name := disk.NewMemoryFS(), formatFileName(protocol.CopyID{}, journalSuffix)
+	length := fillTestCopy(t, fs, false)
+	journal, err := storage.ReadFile(fs, name)
+	requireNoError(t, err)
+	requireReport := func(offset int, applyDamage func(disk.File) error) {
+		damaged := fs.Clone()
+		requireNoError(t, storage.UseFile(damaged, name, applyDamage))
+		opened, err := openTestCopy(damaged, true, &disk.QueueExecutor{})
+		if requireNoError(t, err); (opened.GetState().End.Length != length) != (opened.GetLastFrameError() != nil) {
+			t.Fatalf("offset=%d: length=%d err=%v, expected length=%d or an error", offset, opened.GetState().End.Length, opened.GetLastFrameError(), length)
+		}
+	}
+	lastFrameOffset := len(journal) - disk.BlockSize
+	for offset := lastFrameOffset; offset < len(journal); offset += 1 + (offset-lastFrameOffset)/32 {
+		requireReport(offset, func(file disk.File) error { return disk.WriteAndSync(file, []byte{journal[offset] ^ 1}, int64(offset)) })
+		sectorOffset := offset - offset%512
+		requireReport(offset, func(file disk.File) error { return disk.WriteAndSync(file, make([]byte, 512), int64(sectorOffset)) })
+		requireReport(offset, func(file disk.File) error { return file.Truncate(int64(offset + 1)) })
+	}
+}
+
+func TestFramesFromBeforeACheckpointAreNoDamage(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		var executor disk.QueueExecutor
+		random, fs := rand.New(rand.NewPCG(seed, 0)), disk.NewMemoryFS()
+		log := newTestLog(t, random, &executor)
+		target, err := openTestCopy(fs, false, &executor)
+		requireNoError(t, err)
+		for target.GetState().End.Length < log.GetRecordLength() {
+			target.needsCheckpoint = target.needsCheckpoint || random.IntN(3) == 0
+			Reader{Log: log}.ReadUpdate(target.GetReceivedEnd(), skipFreedPools, 1+random.IntN(3*disk.BlockSize), func(update *protocol.LogUpdate, err error) {
+				requireNoError(t, errors.Join(err, target.ApplyUpdate(update)))
+				target.Sync(func(err error) { requireNoError(t, err) })
+			})
+			executor.Drain()
+			opened, err := openTestCopy(fs.Clone(), true, &disk.QueueExecutor{})
+			requireNoError(t, err)
+			requireNoError(t, opened.GetLastFrameError())
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package offsite
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,9 @@ import (
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
+
+// minSectorBytes is the least that a disk loses at once.
+const minSectorBytes = 512
 
 // verifyJournalEnd fails if an intact frame has records after length, at which the replay of journal has ended. Only the last
 // frame can be torn, and the frames from before the checkpoint have no such records.
@@ -21,6 +25,25 @@ func verifyJournalEnd(id protocol.CopyID, journal []byte, length int64) error {
 				return storage.NewCorruptionError(formatFileName(id, journalSuffix), "the log ends at length=%d, but the frame at fileOffset=%d has later records", length, offset)
 			}
 		}
+	}
+	return nil
+}
+
+// verifyLastFrame fails if remainder, which follows the replayed frames, starts with a frame that is not intact. It can
+// also start inside a frame from before the checkpoint, so a frame is recognized by its sizes, by the offset of its first
+// chunk, or as a zeroed sector.
+func verifyLastFrame(id protocol.CopyID, remainder []byte, length int64) error {
+	if _, frameSize := decodeFrame(remainder); frameSize > 0 || len(remainder) == 0 {
+		return nil
+	}
+	payload, _ := cutSized(remainder)
+	hasValidSizes := false
+	for chunk, rest := cutSized(payload); len(chunk) > 0; chunk, rest = cutSized(rest) {
+		hasValidSizes = len(rest) == 0
+	}
+	block := remainder[:min(len(remainder), disk.BlockSize)]
+	if len(block) < disk.BlockSize || hasValidSizes || recordlog.GetChunkStart(block[2*sizeFieldBytes:]) == length || len(bytes.Trim(block[:minSectorBytes], "\x00")) == 0 {
+		return storage.NewCorruptionError(formatFileName(id, journalSuffix), "the frame after length=%d is torn or damaged", length)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package offsite
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -48,7 +49,8 @@ type Copy struct {
 	compaction      copyCompaction
 	err             error
 	// journalErr is set if OpenCopy has found that the journal lacks synced frames.
-	journalErr error
+	journalErr   error
+	lastFrameErr error
 }
 
 // OpenCopy verifies a copy off the event loop, or creates an empty one. Damage is storage.ErrCorrupt.
@@ -78,12 +80,11 @@ func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
 			done(nil, err)
 			return
 		}
-		for _, chunk := range decodeJournal(journal) {
-			if c.records.AppendRaw(chunk) != nil { // It is from before the checkpoint.
-				break
-			}
-		}
+		remainder := c.replayJournal(journal)
 		c.current.End = c.GetReceivedEnd()
+		if s.IsBackup && c.completeAtMillis == 0 { // A pass of this build has otherwise fetched what the journal lacked.
+			c.lastFrameErr = verifyLastFrame(id, remainder, c.current.End.Length)
+		}
 		c.journalErr = cmp.Or(verifyJournalEnd(id, journal, c.current.End.Length), verifySyncedLength(c.current, synced))
 		if c.journalErr != nil {
 			if s.IsBackup { // An earlier release may have written it.
@@ -96,6 +97,20 @@ func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
 		done(c, nil)
 	})
 }
+
+// replayJournal returns the journal from the first frame on that is damaged, or from before the checkpoint.
+func (c *Copy) replayJournal(journal []byte) (remainder []byte) {
+	for {
+		chunks, frameSize := decodeFrame(journal)
+		if frameSize == 0 || slices.ContainsFunc(chunks, func(chunk []byte) bool { return c.records.AppendRaw(chunk) != nil }) {
+			return journal
+		}
+		journal = journal[frameSize:]
+	}
+}
+
+// GetLastFrameError is nil unless the copy is an earlier release's backup whose journal ends with a torn or damaged frame.
+func (c *Copy) GetLastFrameError() error { return c.lastFrameErr }
 
 // Close does not sync.
 func (c *Copy) Close() error {

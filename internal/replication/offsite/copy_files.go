@@ -125,17 +125,6 @@ func getFrameSize(payloadSize int) int {
 	return disk.RoundUpToBlock(sizeFieldBytes + payloadSize + storage.ChecksumSize)
 }
 
-// decodeJournal returns the chunks of the frames before the first damaged one.
-func decodeJournal(journal []byte) (chunks [][]byte) {
-	for {
-		frameChunks, frameSize := decodeFrame(journal)
-		if frameSize == 0 {
-			return chunks
-		}
-		chunks, journal = append(chunks, frameChunks...), journal[frameSize:]
-	}
-}
-
 // decodeFrame returns a frameSize of 0 unless journal starts with an intact frame.
 func decodeFrame(journal []byte) (chunks [][]byte, frameSize int) {
 	payload, _ := cutSized(journal)

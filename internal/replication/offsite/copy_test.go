@@ -91,7 +91,8 @@ func FuzzDecodeJournal(f *testing.F) {
 	f.Add([]byte("chunk"), []byte{0xff, 0xff, 0xff, 0xff})
 	f.Add([]byte("chunk"), encodeFrame([]byte{9, 0, 0, 0, 1}))
 	f.Fuzz(func(t *testing.T, chunk, suffix []byte) {
-		chunks := decodeJournal(append(encodeFrame(appendSized(nil, chunk)), suffix...))
+		_ = verifyLastFrame(protocol.CopyID{}, suffix, 0) // It decodes suffix, which must not panic.
+		chunks, _ := decodeFrame(append(encodeFrame(appendSized(nil, chunk)), suffix...))
 		if len(chunk) > 0 && (len(chunks) == 0 || !bytes.Equal(chunks[0], chunk)) {
 			t.Fatalf("chunks=%q, expected %q first", chunks, chunk)
 		}

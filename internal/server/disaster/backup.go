@@ -133,7 +133,7 @@ func (b *Backup) ListSources(cluster *topology.Cluster, shards []topology.ShardI
 		if err != nil {
 			return nil, err
 		}
-		sources = append(sources, Source{Log: opened.GetState().DescribeLog(), ClusterVersion: b.GetClusterVersion(), completeAtMillis: opened.GetCompleteTime(), ReadChunk: func(length int64, checksum uint32) (chunk []byte, err error) {
+		sources = append(sources, Source{Log: opened.GetState().DescribeLog(), ClusterVersion: b.GetClusterVersion(), completeAtMillis: opened.GetCompleteTime(), lastFrameErr: opened.GetLastFrameError(), ReadChunk: func(length int64, checksum uint32) (chunk []byte, err error) {
 			opened.ReadChunk(protocol.LogPosition{Length: length, Checksum: checksum}, backupChunkBytes, func(read []byte, readErr error) { chunk, err = read, readErr })
 			b.executor.Drain()
 			return chunk, err

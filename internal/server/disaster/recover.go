@@ -104,7 +104,9 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards []topology.Sh
 // shard makes none, and selectSource cannot distinguish a record that never existed from a lost one.
 func (c *Coordinator) awaitHolderRecords(shards []topology.ShardID) (err error) {
 	coversAllShards := !slices.ContainsFunc(c.Cluster.ListShards(), func(other topology.ShardID) bool { return !slices.Contains(shards, other) })
-	lacksRecord := func(shard topology.ShardID) bool { return c.findLastHolderRecord(shard).Session == protocol.CopySession{} }
+	lacksRecord := func(shard topology.ShardID) bool {
+		return c.findLastHolderRecord(shard).Session == protocol.CopySession{}
+	}
 	for startedAt := c.Environment.GetTime(); err == nil && c.Environment.GetTime()-startedAt < firstCopyTimeout; {
 		if len(c.Cluster.Sites) == 1 || coversAllShards || !slices.ContainsFunc(shards, lacksRecord) {
 			break

@@ -23,6 +23,8 @@ type Source struct {
 	ClusterVersion protocol.Version
 	// completeAtMillis is the start of a backup's last complete pass that added records, or 0.
 	completeAtMillis int64
+	// lastFrameErr is set if a backup may lack its last pass.
+	lastFrameErr error
 	// limit is set on the result of selectSource.
 	limit protocol.KnownUntilLimit
 }
@@ -45,6 +47,8 @@ func (c *Coordinator) selectSource(shard topology.ShardID, options *RecoverOptio
 	case len(histories) > 1 && histories[0].Log.RecoveryNumber == histories[1].Log.RecoveryNumber:
 		problem = fmt.Sprintf("the logs of %s and %s have diverged, so the settlement needs all of the shop's records since before that, whatever time is shown",
 			c.formatSource(histories[0]), c.formatSource(histories[1]))
+	case histories[0].lastFrameErr != nil:
+		problem = cmp.Or(problem, fmt.Sprintf("the backup may lack its last pass: %v; use another copy of the backup", histories[0].lastFrameErr))
 	}
 	if problem != "" && !options.AcceptsLoss {
 		return nil, fmt.Errorf("shard=%s: %s; %w", c.Cluster.FormatShard(shard), problem, ErrConsentRequired)

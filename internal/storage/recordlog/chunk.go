@@ -2,6 +2,9 @@ package recordlog
 
 import "github.com/escrowd/escrowd/internal/storage"
 
+// GetChunkStart returns the offset of a chunk's first record. It verifies nothing, and chunk must have a whole header.
+func GetChunkStart(chunk []byte) int64 { return int64(storage.ByteOrder.Uint64(chunk)) }
+
 // GetChunkEnd returns the length and checksum of a log after AppendRaw of chunk. It verifies the chunk's own checksums.
 func GetChunkEnd(chunk []byte) (length int64, checksum uint32, err error) {
 	if len(chunk) <= chunkHeaderSize {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,5 +75,41 @@ func TestNoDamagedFileSilentlyShortensABackup(t *testing.T) {
 				return storage.UseFile(fs, name, func(file disk.File) error { return disk.WriteAndSync(file, []byte{content[offset] ^ 1}, int64(offset)) })
 			})
 		}
+	}
+}
+
+// An earlier release's backup has the files of a holder.
+func TestRestoreNeedsConsentOnlyIfTheLastFrameOfABackupIsDamaged(t *testing.T) {
+	t.Parallel()
+	for name, isDamaged := range map[string]bool{"intact": false, "damaged": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const journalName = "copy-0-0-0.journal"
+			scenario, fs := newScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true}, 1000), disk.NewMemoryFS()
+			scenario.grantRemotely()
+			scenario.require(scenario.updateBackup(fs).Close() == nil, "the backup did not close")
+			scenario.grantRemotely()
+			holderFS := scenario.nodes[scenario.getHolder(0)].fs
+			names, _ := holderFS.List()
+			for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "copy-0-0-0.") }) {
+				content, _ := storage.ReadFile(holderFS, name)
+				if name == journalName && isDamaged {
+					content[len(content)-disk.BlockSize+50] ^= 1
+				}
+				err := storage.UseFile(fs, name, func(file disk.File) error { return errors.Join(file.Truncate(0), disk.WriteAndSync(file, content, 0)) })
+				scenario.require(err == nil, "file=%s: %v", name, err)
+			}
+			scenario.destroySite(0)
+			scenario.destroySite(1)
+			options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
+			backup, err := disaster.OpenBackup(fs, scenario.cluster.ID)
+			scenario.require(err == nil && backup.AddToOptions(scenario.cluster, &options) == nil, "the backup is unreadable: err=%v", err)
+			if isDamaged {
+				scenario.expectConsentError(journalName, options)
+				options.AcceptsLoss = true
+			}
+			_, err = scenario.Recover(options)
+			scenario.require(err == nil, "recover: %v", err)
+		})
 	}
 }
