@@ -8,13 +8,9 @@
 | --- | --- | --- |
 | `/healthz` is `200` while the process runs | The admission queue refused it after 0.75 s, so an orchestrator could restart an overloaded node or proxy | Fixed: it still waits its turn, and is then served. `TestLivenessProbeSucceedsWhileEveryClassIsShed` failed before. A probe's new connection can still time out |
 | A complete status is at most 1 s old | Not before a settlement | [Fixed](bug-complete-before-settlement.md) |
-| A hold never expires before its TTL, whatever a wall clock shows | A settlement compares `expires_at` with the recovered leader's wall clock | Open; see below |
+| A hold never expires before its TTL, whatever a wall clock shows | A settlement compares `expires_at` with the recovered leader's wall clock | [Fixed](bug-settlement-trusted-one-wall-clock.md), unless every clock is ahead |
 | Overload gets `503 overloaded` | Beyond the rate at which a node accepts connections, dials time out | Open. A `503` needs an accepted connection, and [the handshakes are the overload](connection-storms.md) |
 | Progress within 2 s on two intact voters | [One stall without a diagnosis](bug-undiagnosed-stalls.md), elections on erratic disks, and a follower that needs a snapshot | Open, and in the known issues |
-
-No monotonic clock spans the loss of a site. An hour's outage, and a minute's outage on a clock that is an hour ahead, give the recovered shard the same inputs.
-Restarting every TTL would keep the promise, but [revives holds that the shop has seen expire](settlement.md#overdue-holds). A comparison with the clocks of the command and of the surviving sites would
-catch one wrong clock, and was not built. `TestKnownBugSettlementOnAFastWallClockExpiresAHold` shows the early expiry.
 
 ## Sentences that were never true
 

@@ -104,6 +104,8 @@ type RecoveryRequest struct {
 	// KnownUntilLimit accompanies RecoveryStepFinishLog.
 	KnownUntilLimit KnownUntilLimit
 	ClusterVersion  Version
+	// EarliestWallMillis accompanies Imports. It is the earliest Unix time that any wall clock shows, or 0 if that is unknown.
+	EarliestWallMillis int64
 }
 
 // RecoveryReport is the response to a RecoveryRequest.
@@ -141,6 +143,8 @@ type RecoveryReport struct {
 	CopyAges []CopyAge
 	// StartedAtMillis accompanies Phase. It is the Unix time from which a new incarnation has decided calls, or 0 if that is unknown.
 	StartedAtMillis int64
+	// WallMillis accompanies Phase. It is the Unix time of the leader, or 0 at an earlier release.
+	WallMillis int64
 }
 
 // StoredLog describes the committed record log of one incarnation, up to the end of a batch.
@@ -307,7 +311,7 @@ type ImportResult struct {
 	HeldUntilMillis int64
 	// Claim is that of a raise.
 	Claim uint32
-	// IsOverdue says that HeldUntilMillis has passed on the shard's wall clock.
+	// IsOverdue says that HeldUntilMillis has passed on the shard's wall clock, and by RecoveryRequest.EarliestWallMillis.
 	IsOverdue bool
 	// ReturnedItems is parallel to Items. Quantity sums the increases of RetiredUnits, and Remaining is what the calls have left of a hold.
 	ReturnedItems []Item

@@ -999,8 +999,8 @@ func (z *RecoveryPool) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendString(o, z.Problem)
 	o = msgp.AppendBool(o, z.IsFinal)
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
@@ -1082,6 +1082,7 @@ func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.StartedAtMillis)
+	o = msgp.AppendInt64(o, z.WallMillis)
 	return
 }
 
@@ -1437,6 +1438,14 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WallMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WallMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1485,15 +1494,15 @@ func (z *RecoveryReport) Msgsize() (s int) {
 	for za0008 := range z.CopyAges {
 		s += z.CopyAges[za0008].Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
 	o, err = z.Log.MarshalMsg(o)
@@ -1528,6 +1537,7 @@ func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
+	o = msgp.AppendInt64(o, z.EarliestWallMillis)
 	return
 }
 
@@ -1694,6 +1704,14 @@ func (z *RecoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EarliestWallMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarliestWallMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1716,7 +1734,7 @@ func (z *RecoveryRequest) Msgsize() (s int) {
 	for za0002 := range z.Settlements {
 		s += z.Settlements[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint32Size + z.KnownUntilLimit.Msgsize() + msgp.Uint8Size
+	s += msgp.Uint64Size + msgp.Uint32Size + z.KnownUntilLimit.Msgsize() + msgp.Uint8Size + msgp.Int64Size
 	return
 }
 

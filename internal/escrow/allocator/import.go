@@ -25,11 +25,11 @@ func (settler *settler) applyImports(request *protocol.RecoveryRequest, report *
 		var result protocol.ImportResult
 		switch imported := &request.Imports[index]; {
 		case imported.CallsHash == 0:
-			result, err = settler.applyImport(scratch, imported, request.IsDryRun)
+			result, err = settler.applyImport(scratch, imported, request)
 		case !settler.addImportPage(imported):
 			result.LacksEarlierCalls = true
 		case !imported.HasMoreCalls:
-			result, err = settler.applyImport(scratch, &settler.pagedImport, request.IsDryRun)
+			result, err = settler.applyImport(scratch, &settler.pagedImport, request)
 		}
 		report.Results = append(report.Results, result)
 	}
@@ -51,18 +51,18 @@ func (settler *settler) addImportPage(page *protocol.Import) bool {
 	return true
 }
 
-func (settler *settler) applyImport(scratch *ledger.Ledger, imported *protocol.Import, isDryRun bool) (protocol.ImportResult, error) {
-	result, err := scratch.ApplyImport(settler.getPlacement(), imported)
+func (settler *settler) applyImport(scratch *ledger.Ledger, imported *protocol.Import, request *protocol.RecoveryRequest) (protocol.ImportResult, error) {
+	result, err := scratch.ApplyImport(settler.getPlacement(), imported, request.EarliestWallMillis)
 	if settler.ledger.GetPhase() == protocol.PhaseSealed && slices.ContainsFunc(result.Items, func(item protocol.Item) bool { return item.Quantity < 0 }) {
 		result.Conflict = "an earlier settlement without this call has begun to free the surplus; complete that one, and repeat the call"
 	}
-	if err != nil || result.Conflict != "" || isDryRun || imported.IsProbe || !settler.isIDFrozen(imported.ID) {
+	if err != nil || result.Conflict != "" || request.IsDryRun || imported.IsProbe || !settler.isIDFrozen(imported.ID) {
 		return result, err
 	}
 	for _, name := range imported.DeletedPools {
 		settler.pools.saveTombstone(settler.pools.touchPool(name))
 	}
-	result, err = settler.ledger.ApplyImport(settler.getPlacement(), imported)
+	result, err = settler.ledger.ApplyImport(settler.getPlacement(), imported, request.EarliestWallMillis)
 	for _, item := range result.Items {
 		if settler.pools.announcePool(item.Pool); settler.ledger.GetPool(item.Pool).HasParent() {
 			settler.calls.restartSales(settler.pools.getPool(item.Pool))

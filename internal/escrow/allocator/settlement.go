@@ -48,7 +48,7 @@ func (settler *settler) executeStep(current *call) {
 		settler.executeSettlementStep(request, report)
 	}
 	identity := settler.ledger.GetIdentity()
-	report.StartedAtMillis = identity.StartedAtMillis
+	report.StartedAtMillis, report.WallMillis = identity.StartedAtMillis, settler.now.WallMillis
 	if report.Phase, report.KnownUntilMillis = identity.Phase, identity.KnownUntilMillis; identity.Phase == protocol.PhaseCopying {
 		report.Log = settler.RecordLog.DescribeRecordLog()
 	}

@@ -80,7 +80,7 @@ type importer struct {
 
 // ApplyImport saves the calls that the records lack. It changes neither free units nor counts. After a conflict some
 // calls may be saved, so the caller must first try it on a scratch Ledger.
-func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import) (protocol.ImportResult, error) {
+func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import, earliestWallMillis int64) (protocol.ImportResult, error) {
 	current := importer{
 		Ledger: ledger, placement: placement, id: imported.ID, imported: imported,
 		pendingRemovals: map[string][]int64{}, isApplied: make([]bool, len(imported.Calls)), reportedQuantities: findReportedQuantities(imported.Calls),
@@ -95,7 +95,7 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 		}
 	}
 	if !imported.IsProbe && current.record.State == protocol.StateHeld {
-		current.resolveHold(imported.HoldAction)
+		current.resolveHold(imported.HoldAction, cmp.Or(earliestWallMillis, ledger.wallMillis))
 	}
 	return current.result, nil
 }
@@ -559,11 +559,12 @@ func (current *importer) isHoldOverdue() bool {
 	return current.record.State == protocol.StateHeld && current.record.GetExpiryMillis() < current.wallMillis
 }
 
-func (current *importer) resolveHold(action protocol.HoldAction) {
+// resolveHold follows the earliest wall clock, so that no hold expires early. The time of the grant limits the effect of a slow one.
+func (current *importer) resolveHold(action protocol.HoldAction, earliestWallMillis int64) {
 	record := &current.record
-	current.result.HeldUntilMillis, current.result.IsOverdue = record.GetExpiryMillis(), current.isHoldOverdue()
+	remainingMillis := record.GetExpiryMillis() - min(current.wallMillis, max(earliestWallMillis, record.ExpiresAtMillis-record.TTLMillis))
+	current.result.HeldUntilMillis, current.result.IsOverdue = record.GetExpiryMillis(), remainingMillis < 0
 	heldItems := slices.Collect(record.RangeItems)
-	remainingMillis := record.GetExpiryMillis() - current.wallMillis
 	if action == protocol.HoldRestartTTL {
 		remainingMillis = max(remainingMillis, record.TTLMillis)
 	}

@@ -9,7 +9,7 @@ import (
 
 func requireImport(t *testing.T, ledger *Ledger, imported protocol.Import) protocol.ImportResult {
 	t.Helper()
-	result, err := ledger.ApplyImport(Placement{}, &imported)
+	result, err := ledger.ApplyImport(Placement{}, &imported, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

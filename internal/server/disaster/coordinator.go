@@ -46,6 +46,7 @@ type Coordinator struct {
 	surveyedAt time.Duration
 	// reportedMapVersion is the highest that a shard has reported.
 	reportedMapVersion uint32
+	wallClocks         wallClockRange
 }
 
 // task is a sequence of steps.
@@ -84,6 +85,7 @@ func (c *Coordinator) makeCall(current *task) Call {
 	nodes := c.listRespondingNodes()
 	if request.Step == protocol.RecoveryStepVerifiedImport {
 		request.ImportVersion, nodes = protocol.ImportVersion, slices.DeleteFunc(nodes, c.hasOtherImportVersion)
+		request.EarliestWallMillis = c.getEarliestWallMillis()
 	}
 	firstIndex, _ := slices.BinarySearch(nodes, c.Cluster.GetPreferredLeader(current.shard))
 	return Call{nodes[(firstIndex+current.failureCount)%len(nodes)], protocol.Request{Operation: protocol.OperationRecoverShard, Query: query}}
@@ -103,6 +105,7 @@ func (c *Coordinator) executeSteps(tasks []*task) ([]*protocol.RecoveryReport, e
 	for index, current := range tasks {
 		calls[index] = c.makeCall(current)
 	}
+	sentAt := c.Environment.GetTime()
 	responses, err := c.Environment.Execute(calls)
 	for index, response := range responses {
 		if response.Code == protocol.CodeOK && response.Report != nil {
@@ -110,6 +113,7 @@ func (c *Coordinator) executeSteps(tasks []*task) ([]*protocol.RecoveryReport, e
 				err = fmt.Errorf("the configuration lacks the shards of map_version=%d; use the newest one", version)
 			}
 			reports[index], c.reportedMapVersion = response.Report.Recovery, max(c.reportedMapVersion, response.Report.MapVersion)
+			c.observeWallClock(reports[index], sentAt)
 		} else {
 			tasks[index].failureCount++
 		}

@@ -77,10 +77,15 @@ func selectHolds(imports []*plannedImport, matches func(*plannedImport) bool) []
 // They become part of the operator's grant.
 func (s *settlement) expireUncertainHolds(imports []*plannedImport) {
 	for _, hold := range imports {
-		if s.options.AssumesSold && (hold.result.IsOverdue || hold.hasGuessedExpiry()) {
+		if s.options.AssumesSold && (s.mayBeOverdue(hold) || hold.hasGuessedExpiry()) {
 			s.expireHold(hold)
 		}
 	}
+}
+
+// mayBeOverdue also holds if only some wall clocks have passed the expiry.
+func (s *settlement) mayBeOverdue(hold *plannedImport) bool {
+	return hold.result.IsOverdue || hold.result.HeldUntilMillis != 0 && !hold.result.HasUnknownExpiry && hold.result.HeldUntilMillis < s.getLatestWallMillis()
 }
 
 func (planned *plannedImport) hasGuessedExpiry() bool {
@@ -89,11 +94,18 @@ func (planned *plannedImport) hasGuessedExpiry() bool {
 
 // expireResoldHolds covers deficits with the holds that may have expired in the lost commits.
 func (s *settlement) expireResoldHolds(imports []*plannedImport) {
+	s.coverDeficits(selectHolds(imports, func(hold *plannedImport) bool {
+		return hold.HoldAction != protocol.HoldExpire && !hold.result.IsOverdue && s.mayBeOverdue(hold)
+	}))
 	s.expireInLineOrder(imports)
 	holds := selectHolds(imports, func(hold *plannedImport) bool {
 		return hold.HoldAction != protocol.HoldExpire && (s.options.AssumesSold || hold.hasUnknownExpiry() && !hold.isExpiredByDefault())
 	})
 	slices.SortStableFunc(holds, func(left, right *plannedImport) int { return cmp.Compare(left.getExpiryRank(), right.getExpiryRank()) })
+	s.coverDeficits(holds)
+}
+
+func (s *settlement) coverDeficits(holds []*plannedImport) {
 	for _, hold := range holds {
 		if slices.ContainsFunc(hold.result.Items, func(item protocol.Item) bool { return item.Remaining > 0 && s.getPool(item.Pool).getSurplus() < 0 }) {
 			s.expireHold(hold)
