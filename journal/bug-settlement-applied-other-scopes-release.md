@@ -15,9 +15,18 @@ Unanswered cancels and releases from before the grant were applied in the same w
 
 If the file or the shard shows a scoped closure, an empty release returns no units. Unanswered calls that precede the grant's line are skipped.
 
-**Still open:** a line does not name its token. So another scope's cancel without a `response`, or its unanswered cancel with no sign of a closure before the grant, is applied to the grant.
-A settlement also closes for every scope an unused id that a listed call had closed for one. Both need ids that two sellers share, which `--id-prefix` prevents.
+A line does not name its token, so that left another scope's cancel without a `response`, and its unanswered one after the grant. The command now sends the scopes of the restricted tokens without an id prefix.
+If a grant is outside one of them, an unanswered cancel or release applies only where a response proves it. One without a `response` is refused as ambiguous before the grant's line, or anywhere after a scoped closure.
+
+Cost: with such tokens, an unanswered cancel frees its units only at its repeat. If they were resold, the settlement is refused until its line is a success.
+
+## Still open
+
+Each case has a twin with the same file and the same records, in which an unrestricted token has sent the cancel.
+
+- A cancel without a `response` is listed after the grant, whose response has overtaken its own. The twin needs it applied. Refusing every such line would refuse most files.
+- A settlement closes for every scope an unused id that a listed call had closed for one. The twin needs that, or a delayed grant could follow its acknowledged cancel.
 
 ## Test
 
-`TestSettlementKeepsAGrantWhoseIDAnotherScopeHadClosed`.
+`TestSettlementKeepsAGrantWhoseIDAnotherScopeHadClosed`, and those of `settlement_scope_test.go`.

@@ -38,7 +38,7 @@ without the recovery. It is safe to interrupt, and to repeat with the same file.
 		switch {
 		case err != nil:
 		case command.Flags().Changed("calls"):
-			options.Calls, err = readRecordedCalls(callsPath, file)
+			err = readRecordedCalls(callsPath, file, &options)
 		case !options.AssumesSold && !options.IsDryRun:
 			err = errors.New("pass --calls or --assume-sold")
 		}
@@ -53,18 +53,18 @@ without the recovery. It is safe to interrupt, and to repeat with the same file.
 	}))
 }
 
-func readRecordedCalls(path string, file *config.File) (calls []disaster.RecordedCall, err error) {
+func readRecordedCalls(path string, file *config.File, options *disaster.SettleOptions) error {
 	content, err := config.ReadText(path)
 	if err != nil {
-		return nil, fmt.Errorf("--calls: %w", err)
+		return fmt.Errorf("--calls: %w", err)
 	}
 	if len(bytes.TrimSpace(content)) == 0 {
-		return nil, fmt.Errorf("--calls=%q is empty, as after a failed export; if the shop has sent no write in that time, list any earlier one", path)
+		return fmt.Errorf("--calls=%q is empty, as after a failed export; if the shop has sent no write in that time, list any earlier one", path)
 	}
 	tokens := &credentials.TokenList{}
 	if file.Security != nil {
 		if tokens, err = credentials.LoadTokens(file.ResolvePath(file.Security.TokensFile)); err != nil {
-			return nil, fmt.Errorf("the channels of the tokens are needed: %w", err)
+			return fmt.Errorf("the channels of the tokens are needed: %w", err)
 		}
 	}
 	for index, line := range bytes.Split(content, []byte("\n")) {
@@ -73,12 +73,23 @@ func readRecordedCalls(path string, file *config.File) (calls []disaster.Recorde
 		}
 		switch call, err := httpapi.ParseRecordedCall(line, file.Cluster); {
 		case err != nil:
-			return nil, fmt.Errorf("%s:%d: %w", path, index+1, err)
+			return fmt.Errorf("%s:%d: %w", path, index+1, err)
 		case call.HasEffect:
-			calls = append(calls, disaster.RecordedCall{ImportedCall: call.ImportedCall, LineNumber: index + 1, PossibleChannels: listPossibleChannels(tokens, &call)})
+			options.Calls = append(options.Calls, disaster.RecordedCall{ImportedCall: call.ImportedCall, LineNumber: index + 1, PossibleChannels: listPossibleChannels(tokens, &call)})
 		}
 	}
-	return calls, nil
+	options.SharedScopes = listSharedScopes(tokens)
+	return nil
+}
+
+func listSharedScopes(tokens *credentials.TokenList) (scopes []protocol.GrantScope) {
+	for _, token := range tokens.Tokens {
+		scope := protocol.GrantScope{PoolPrefix: token.Scope.PoolPrefix, Channel: token.Scope.Channel}
+		if token.Role >= credentials.RoleSell && token.Scope.IDPrefix == "" && scope != (protocol.GrantScope{}) && !slices.Contains(scopes, scope) {
+			scopes = append(scopes, scope)
+		}
+	}
+	return scopes
 }
 
 // listPossibleChannels returns those of the tokens that may have sent the line's grant.

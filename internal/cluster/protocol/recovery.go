@@ -228,6 +228,8 @@ type Import struct {
 	AssumesSold bool
 	// LostEventPools, without an ID, are deleted pools of which the shard's feed may lack events. Each gets a purged event.
 	LostEventPools []string
+	// SharedScopes are those of the restricted tokens without an id prefix, any of which may have sent one of Calls.
+	SharedScopes []GrantScope
 }
 
 // ImportProbe is what a shard knows about the uses of an id. A use ends with the deletion of all its pools.
@@ -258,6 +260,11 @@ func (call *ImportedCall) IsUncertain() bool {
 // IsSuccess reports whether the write is known to have taken effect.
 func (call *ImportedCall) IsSuccess() bool {
 	return call.Response == nil || call.Response.Code == CodeOK
+}
+
+// IsUnprovenReturn reports whether the write is a release or a cancel without a body that shows which grant it has found.
+func (call *ImportedCall) IsUnprovenReturn() bool {
+	return (call.Request.Operation == OperationRelease || call.Request.Operation == OperationCancel) && (call.Response == nil || call.IsUncertain())
 }
 
 // IsDecision reports whether the write gives its id an outcome.

@@ -43,8 +43,8 @@ func (z HoldAction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
 	for za0001 := range z.Calls {
@@ -81,6 +81,14 @@ func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LostEventPools)))
 	for za0006 := range z.LostEventPools {
 		o = msgp.AppendString(o, z.LostEventPools[za0006])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SharedScopes)))
+	for za0007 := range z.SharedScopes {
+		o, err = z.SharedScopes[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SharedScopes", za0007)
+			return
+		}
 	}
 	return
 }
@@ -320,6 +328,31 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SharedScopes")
+			return
+		}
+		if zb0009 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.SharedScopes) >= int(zb0009) {
+			z.SharedScopes = (z.SharedScopes)[:zb0009]
+		} else {
+			z.SharedScopes = make([]GrantScope, zb0009)
+		}
+		for za0007 := range z.SharedScopes {
+			bts, err = z.SharedScopes[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SharedScopes", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -334,7 +367,7 @@ func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Import) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.ArrayHeaderSize
+	s = 3 + msgp.StringPrefixSize + len(z.ID) + msgp.ArrayHeaderSize
 	for za0001 := range z.Calls {
 		s += z.Calls[za0001].Msgsize()
 	}
@@ -356,6 +389,10 @@ func (z *Import) Msgsize() (s int) {
 	s += msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0006 := range z.LostEventPools {
 		s += msgp.StringPrefixSize + len(z.LostEventPools[za0006])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0007 := range z.SharedScopes {
+		s += z.SharedScopes[za0007].Msgsize()
 	}
 	return
 }

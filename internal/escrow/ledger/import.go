@@ -74,6 +74,8 @@ type importer struct {
 	firstExchangeLine int
 	// hasScopedClosure says that another scope had closed the id before its grant.
 	hasScopedClosure bool
+	// mayHaveForeignCalls says that a token which has no access to the grant may have used its id.
+	mayHaveForeignCalls bool
 	// callIndex is that of the call that an error concerns.
 	callIndex int
 }
@@ -120,7 +122,8 @@ func (current *importer) applyEdits() (err error) {
 	}
 	calls := current.imported.Calls
 	for first := 0; err == nil && first < len(calls); {
-		if current.isApplied[first] {
+		// The acknowledged calls come first, and have applied each unanswered one that their responses need.
+		if current.isApplied[first] || current.mayHaveForeignCalls && calls[first].IsUncertain() && calls[first].IsUnprovenReturn() {
 			first++
 			continue
 		}
@@ -157,7 +160,8 @@ func makeConflictResult(err error, callIndex int) (protocol.ImportResult, error)
 // A release or a cancel without a response then preceded it, and would find too few units afterwards.
 func (current *importer) selectNextCall(calls []protocol.ImportedCall, isApplied []bool, first int) int {
 	call := &calls[first]
-	if call.Request.Operation != protocol.OperationRelease || call.Request.Quantity != 0 || call.Response == nil || call.IsUncertain() {
+	if call.Request.Operation != protocol.OperationRelease || call.Request.Quantity != 0 || call.Response == nil || call.IsUncertain() ||
+		current.hasScopedClosure && call.Response.Released == 0 {
 		return first
 	}
 	pool, remaining, _ := current.record.SelectReleasedItem(&call.Request)

@@ -2,11 +2,14 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 // The imports that keep an id from being used, and move no units.
+
+const errAmbiguousScope conflictError = "the call is ambiguous: a token of another scope can have sent it before the grant; add its response"
 
 // importClosure leaves a decided id alone: an earlier release saved no refusal, and an earlier settlement may have lacked it.
 func (current *importer) importClosure(call *protocol.ImportedCall) (isAdded bool, err error) {
@@ -25,6 +28,7 @@ func (current *importer) importClosure(call *protocol.ImportedCall) (isAdded boo
 }
 
 // skipCallsOnClosedID keeps from a granted record the calls that another scope may have made while the id was closed for it.
+// It fails for a success that can be one of those.
 func (current *importer) skipCallsOnClosedID() error {
 	marker, _, err := current.getRefusalMarker(current.id)
 	current.hasScopedClosure = len(marker.closedScopes) > 0
@@ -43,8 +47,19 @@ func (current *importer) skipCallsOnClosedID() error {
 	if !current.hasScopedClosure {
 		endLine = min(endLine, closureLine)
 	}
-	for index := range calls {
-		current.isApplied[index] = current.isApplied[index] || calls[index].IsUncertain() && calls[index].LineNumber < endLine
+	grant := current.record.Describe(current.id)
+	current.mayHaveForeignCalls = current.hasScopedClosure ||
+		slices.ContainsFunc(current.imported.SharedScopes, func(scope protocol.GrantScope) bool { return !scope.HasGrant(&grant) })
+	for index := 0; err == nil && index < len(calls); index++ {
+		call := &calls[index]
+		current.isApplied[index] = current.isApplied[index] || call.IsUncertain() && call.LineNumber < endLine
+		isWholeReturn := call.Response == nil && call.IsUnprovenReturn() && call.Request.Quantity == 0 // A closed id accepts no other.
+		if current.mayHaveForeignCalls && isWholeReturn && (current.hasScopedClosure || call.LineNumber < grantLine) {
+			var isSaved bool
+			if isSaved, err = current.isCallSaved(call); err == nil && !isSaved {
+				current.callIndex, err = index, errAmbiguousScope
+			}
+		}
 	}
 	return err
 }

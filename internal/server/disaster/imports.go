@@ -196,6 +196,9 @@ func (s *settlement) planCalls(calls []RecordedCall) (imports []*plannedImport, 
 		possibleChannels := restoreChannel(calls)
 		atHome, first := newImport(group.home, calls...), calls[0]
 		atHome.DeletedPools, atHome.ContinuesRecord, atHome.PossibleChannels = s.listMissingTombstones(group), group.continuesRecord, possibleChannels
+		if slices.ContainsFunc(calls, func(call RecordedCall) bool { return call.IsUnprovenReturn() }) {
+			atHome.SharedScopes = s.options.SharedScopes
+		}
 		if imports = append(imports, atHome); s.needsMint(first) {
 			first.Request.Operation = protocol.OperationIncreaseLimit
 			imports = append(imports, newImport(s.Cluster.GetOrigin(first.Request.Pool), first))

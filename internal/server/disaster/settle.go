@@ -19,6 +19,8 @@ type SettleOptions struct {
 	// AssumesSold confirms every inherited hold, and grants each surplus to an id of the operator.
 	AssumesSold bool
 	IsDryRun    bool
+	// SharedScopes is as in protocol.Import.
+	SharedScopes []protocol.GrantScope
 }
 
 // SettleResult is the plan of a settlement.
@@ -43,7 +45,8 @@ type PoolResult struct {
 }
 
 // ErrDeficit means that the records hold more units than a pool has.
-var ErrDeficit = errors.New("the grants exceed the limit; add the releases, cancels and raises that were sent, also those without a response")
+var ErrDeficit = errors.New("the grants exceed the limit; add the releases, cancels and raises that were sent, also those without a response. " +
+	"If restricted tokens share ids, list those that took effect as successes")
 
 // settlement is one run of Settle.
 type settlement struct {

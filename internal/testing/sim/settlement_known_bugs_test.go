@@ -28,22 +28,6 @@ func TestKnownBugRaiseThatIsResentAfterAnAssumedSaleOversells(t *testing.T) {
 }
 
 // See journal/bug-settlement-applied-other-scopes-release.md.
-func TestKnownBugSettlementAppliesAnUnansweredCancelOfAnotherScope(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "has cancelled the grant", func(t *testing.T) {
-		scenario, lostSite, _ := newCutOffSite(t, 2, false)
-		grant := makeGrant(scenario.MakeID(lostSite), 2)
-		cancel := protocol.Request{Operation: protocol.OperationCancel, ID: grant.ID}
-		scenario.expectCode(protocol.CodeOK, lostSite, restrictToOtherPools(cancel))
-		line := scenario.recordWrite(lostSite, grant)
-		scenario.replaceSite(lostSite)
-		scenario.settle(makeFile(makeLine(cancel, nil), line))
-		order := scenario.readGrant(grant.ID)
-		scenario.require(order.Remaining == 2, "order=%+v: the settlement has cancelled the grant, expected remaining=2", order)
-	})
-}
-
-// See journal/bug-settlement-applied-other-scopes-release.md.
 func TestKnownBugSettlementClosesAnIDForEveryScope(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "-> cancelled", func(t *testing.T) {
