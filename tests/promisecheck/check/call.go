@@ -21,7 +21,8 @@ type call struct {
 	page record.Page
 	// isBeforeUpgrade is set if an earlier release may have responded. Some of those saved no 404 and no 422.
 	isBeforeUpgrade bool
-	// isBeforeFinalization is set if the cluster may have had version 8, which saves no 409 of a cancel.
+	// isBeforeFinalization is set if the cluster may have had version 8, which saves no 409 of a cancel, and
+	// can decide a delayed copy of an attempt that got 423.
 	isBeforeFinalization bool
 }
 
@@ -65,10 +66,15 @@ func (call *call) closesID() bool {
 	return call.body.Code == "grant_not_found" && !call.Operation.IsRead() && call.isSaved()
 }
 
-// isProvisional reports whether the call's refusal is not saved, so that a delayed copy or a repeat can still succeed.
+// isProvisional reports whether the call's refusal is not saved, so that another attempt can still succeed.
 func (call *call) isProvisional() bool {
 	return call.Status == http.StatusLocked || call.Status == http.StatusConflict && !call.isSaved() ||
 		call.isBeforeUpgrade && call.body.Code == "grant_not_found"
+}
+
+// canTakeEffect is false for an attempt that got 423. Any other can be the one that decided its request.
+func (call *call) canTakeEffect() bool {
+	return call.Status != http.StatusLocked || call.isBeforeFinalization
 }
 
 // getExpiry returns the expires_at of the response, or 0.
@@ -116,7 +122,7 @@ func (calls callList) findState(state string) *call {
 func (calls callList) getFirstStart(operation record.Operation) record.Time {
 	start := never
 	for _, call := range calls {
-		if call.Operation == operation {
+		if call.Operation == operation && call.canTakeEffect() {
 			start = min(start, call.Start)
 		}
 	}

@@ -118,14 +118,6 @@ func TestEachPlantedSaleDefectIsReported(t *testing.T) {
 	})
 }
 
-func TestDelayedCopyOfARequestForAClosedPoolMayBeGranted(t *testing.T) {
-	calls := makeCheckoutFixture()
-	delete(calls, "cart")
-	if report := calls.verifyRecord(testOptions); len(report.Violations) > 0 {
-		t.Fatal(report)
-	}
-}
-
 // makeDeletionFixture deletes pool q of makeCheckoutFixture at 40 s.
 func makeDeletionFixture() fixture {
 	calls := makeCheckoutFixture()

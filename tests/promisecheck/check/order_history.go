@@ -33,7 +33,7 @@ func (checker *checker) listSteps(calls callList) (steps []orderStep) {
 	var lastRead *call
 	for _, current := range calls {
 		if !current.Operation.IsRead() {
-			if attempts := checker.writes[current.Request]; current == attempts[0] {
+			if attempts := checker.writes[current.Request]; current == attempts[0] && attempts.getFirstStart(current.Operation) != never {
 				step := orderStep{current.Request, attempts.getFirstStart(current.Operation), never, attempts.findFirst((*call).isSaved)}
 				if step.final != nil {
 					step.end = step.final.End

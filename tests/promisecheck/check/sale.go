@@ -29,7 +29,11 @@ func (checker *checker) checkSaleWindow(pool *poolHistory) {
 		decided := grant.calls.findFirst(func(call *call) bool {
 			return call.getOutcome() == "granted" || call.Operation == record.Grant && call.body.Code == "sold_out" && call.isRefusedBy(pool.name)
 		})
-		if start := grant.calls.getFirstStart(record.Grant); decided != nil && (start > decided.End || !sale.canHaveState(true, start, decided.End)) {
+		switch start := grant.calls.getFirstStart(record.Grant); {
+		case decided == nil:
+		case start > decided.End:
+			checker.addViolation(SaleWindow, "decided although no attempt had been sent, or each got 423: %v", decided)
+		case !sale.canHaveState(true, start, decided.End):
 			checker.addViolation(SaleWindow, "decided while pool=%s was closed: %v", pool.name, decided)
 		}
 		for _, call := range grant.calls {

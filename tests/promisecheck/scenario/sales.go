@@ -2,7 +2,10 @@ package scenario
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -76,4 +79,33 @@ func (run *run) expectNoGrant(pool string, nodeNames ...string) {
 	if grantedCount := run.attemptGrants(nodeNames, pool, 1, 500*time.Millisecond); grantedCount > 0 {
 		run.requireSuccess(fmt.Errorf("granted_count=%d, although pool=%s is closed", grantedCount, pool))
 	}
+}
+
+// delayCopiesUntilOpening pauses a site that relays single attempts. Other copies of those get 423, and the site resumes after the opening.
+func delayCopiesUntilOpening(run *run) {
+	const pool, attemptCount, attemptInterval = "show", 100, 5 * time.Millisecond
+	relayNodes := []string{"sfo-0", "sfo-1", "sfo-2"}
+	opensAt := time.Now().Add(6 * time.Second).Truncate(time.Millisecond)
+	run.sendRequest("fra-0", record.Request{Operation: record.CreatePool, Pool: pool, Quantity: 9000, OpensAt: record.ConvertTime(opensAt)})
+	run.injectFault("cut", "fra", "iad")
+	run.expectProgressFor(time.Until(opensAt) - time.Second)
+	route := traffic.Route{Endpoint: run.listEndpoints("iad-0")[0]}
+	var attempts sync.WaitGroup
+	var closedCount atomic.Int64
+	for index := range attemptCount { // They begin before the pause, and end after it.
+		attempts.Go(func() {
+			_ = traffic.Sleep(run.ctx, time.Duration(index)*attemptInterval)
+			if run.client.SendOnce(run.ctx, route, run.makeGrant("fra", pool, 1)).Status == http.StatusLocked {
+				closedCount.Add(1)
+			}
+		})
+	}
+	run.injectFault(append([]string{"pause"}, relayNodes...)...)
+	run.injectFault("heal")
+	if attempts.Wait(); closedCount.Load() == 0 {
+		run.requireSuccess(fmt.Errorf("none of attemptCount=%d attempts got 423", attemptCount))
+	}
+	run.sleepFor(time.Until(opensAt))
+	run.resumeNodes(relayNodes...)
+	run.expectProgressFor(2 * time.Second)
 }

@@ -45,6 +45,7 @@ var Catalog = []Scenario{
 	{Name: "single-disks", IsShort: true, sites: twoSites, script: replaceSingleDisks},
 	{Name: "restarts", IsShort: true, sites: twoSites, script: restartAndRebootNodes},
 	{Name: "sale-during-cut", script: openAndCloseDuringCut},
+	{Name: "delayed-copies", script: delayCopiesUntilOpening},
 	{Name: "competing-carts", IsShort: true, script: raceCartsForLastUnits},
 	{Name: "shard-overload", script: overloadShard},
 	{Name: "compaction", sites: twoSites, script: compactDeletedPools},

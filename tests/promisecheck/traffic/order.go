@@ -157,12 +157,14 @@ func (order *order) finishGrant() {
 	}
 }
 
-// sendGrant repeats the grant once if its pool is closed. It cancels an id whose refusal is not saved.
+// sendGrant repeats the grant once if its pool is closed, after a read that would show an effect of the refused attempt.
+// It cancels an id whose refusal is not saved.
 func (order *order) sendGrant(ttl time.Duration) (isGranted bool) {
 	order.grant.TTLMillis = ttl.Milliseconds()
 	response := order.sendRequest(order.grant)
 	if response.Status == http.StatusLocked {
 		order.sleepUpTo(salePhaseDuration)
+		order.sendRequest(order.makeRequest(record.GetGrant))
 		response = order.sendRequest(order.grant)
 	}
 	if response.Status == http.StatusLocked || response.Status == http.StatusNotFound {
