@@ -114,6 +114,7 @@ func VerifyRecord(input record.Record, options Options) Report {
 	checker.countCoverage()
 	checker.checkProgress()
 	checker.checkTimeLimit()
+	checker.checkCallsBeforeDestruction(input)
 	checker.report.StallCount = len(checker.events[record.Stall])
 	checker.findSlowestRecovery()
 	if checker.report.GrantedCount == 0 && !options.IsPartial {

@@ -25,8 +25,8 @@ type consumer struct {
 	deletedGrants map[poolGrant]bool
 	// hasFinished is set if the consumer reached the end of the feed while the cluster was idle.
 	hasFinished bool
-	// mayHaveLostEvents is set if it read the feed before the end of a settlement, which repeats or omits the lost events.
-	mayHaveLostEvents bool
+	// isLosable holds the ids of the events that it may have read from commits that were then lost.
+	isLosable map[string]bool
 }
 
 // checkFeeds checks that all consumers of a site got the same events, and then compares those with the other calls.
@@ -34,7 +34,7 @@ func (checker *checker) checkFeeds() {
 	consumers := checker.collectConsumers()
 	references := map[string]*consumer{}
 	for _, consumer := range consumers {
-		if consumer.hasFinished && !consumer.mayHaveLostEvents {
+		if consumer.hasFinished && len(consumer.isLosable) == 0 {
 			references[consumer.site] = consumer
 		}
 	}
@@ -45,13 +45,18 @@ func (checker *checker) checkFeeds() {
 			continue
 		}
 		checker.checkDeletedEvents(consumer)
-		if consumer.mayHaveLostEvents {
+		reference := references[consumer.site]
+		if reference == nil {
+			isComplete = false
 			continue
 		}
-		expected := references[consumer.site].events
+		expected := reference.events
 		for _, subjects := range []eventsBySubject{expected, consumer.events} {
 			for subject := range subjects {
-				if !slices.Equal(consumer.events[subject], expected[subject]) {
+				surviving := slices.DeleteFunc(slices.Clone(consumer.events[subject]), func(event record.FeedEvent) bool {
+					return consumer.isLosable[event.EventID] && !reference.isReceived[event.EventID]
+				})
+				if !slices.Equal(surviving, expected[subject]) {
 					checker.addViolation(Feed, "consumer=%s got events=%+v, but another got %+v", name, consumer.events[subject], expected[subject])
 				}
 			}
@@ -84,10 +89,7 @@ func (checker *checker) checkDeletedEvents(consumer *consumer) {
 		}
 		for _, grant := range pool.grants {
 			isOfSite := strings.HasPrefix(grant.id, "@") && canBeHomeSite(consumer.site, grant.id)
-			// A settlement skips a deleted pool's orders. Only the loss of the whole cluster takes the copy of a remotely durable one.
-			isLost := grant.firstGranted != nil && pool.deletionStart < checker.getLossEnd(grant.firstGranted) &&
-				(grant.firstGranted.Durability != "remote" || checker.events[record.Loss][0].Description == "")
-			if isOfSite && grant.firstGranted != nil && !isLost && !consumer.deletedGrants[poolGrant{pool.name, grant.id}] {
+			if isOfSite && grant.firstGranted != nil && !consumer.deletedGrants[poolGrant{pool.name, grant.id}] {
 				checker.addViolation(Feed, "pool=%s has neither a purged event nor one for %v", pool.name, grant.firstGranted)
 			}
 		}
@@ -102,7 +104,7 @@ func (checker *checker) collectConsumers() map[string]*consumer {
 			continue
 		}
 		if consumers[read.ID] == nil {
-			consumers[read.ID] = &consumer{site: read.Site, isReceived: map[string]bool{}, events: eventsBySubject{}, deletedGrants: map[poolGrant]bool{}}
+			consumers[read.ID] = &consumer{site: read.Site, isReceived: map[string]bool{}, isLosable: map[string]bool{}, events: eventsBySubject{}, deletedGrants: map[poolGrant]bool{}}
 		}
 		if !read.IsSuccess() {
 			continue
@@ -112,7 +114,6 @@ func (checker *checker) collectConsumers() map[string]*consumer {
 			checker.addViolation(Feed, "expected cursor=%q and at most %d events: %v", consumer.cursor, read.Quantity, read)
 		}
 		consumer.cursor, consumer.hasFinished = read.page.NextCursor, read.page.IsEndOfFeed() && checker.isIdle(read)
-		consumer.mayHaveLostEvents = consumer.mayHaveLostEvents || checker.getLossEnd(read) != 0
 		for _, event := range read.page.Events {
 			switch earlier, isKnown := eventsByID[event.EventID]; {
 			case isKnown && earlier != event:
@@ -123,6 +124,9 @@ func (checker *checker) collectConsumers() map[string]*consumer {
 				checker.addViolation(Feed, "event=%+v is in the feed of site=%s", event, read.Site)
 			}
 			eventsByID[event.EventID], consumer.isReceived[event.EventID] = event, true
+			if checker.mayShowLostCommit(read) {
+				consumer.isLosable[event.EventID] = true
+			}
 			if pool := checker.pools[event.Pool]; pool != nil && pool.isLive() || checker.tour.pools[event.Pool] != nil {
 				consumer.events.addEvent(event)
 			} else if pool != nil && event.Type == "purged" && read.End < pool.deletionStart {

@@ -20,26 +20,53 @@ func (checker *checker) getLossEnd(call *call) (end record.Time) {
 	return end
 }
 
-// isLosableResponse reports whether the call is a refusal that no settlement restores, or a successful read, which may show such a refusal
-// or an unanswered write. An open, a close or a schedule is lost only with the whole cluster.
-func (checker *checker) isLosableResponse(call *call) bool {
-	if call.Operation.IsSaleCall() {
-		return checker.getLossEnd(call) != 0 && checker.events[record.Loss][0].Description == ""
+// mayShowLostCommit reports whether the destroyed machines may have handled the call after the last commit that survived them.
+func (checker *checker) mayShowLostCommit(call *call) bool {
+	return checker.getLossEnd(call) != 0 && !slices.ContainsFunc(checker.events[record.Destruction], func(event record.Event) bool { return event.End < call.Start })
+}
+
+// checkCallsBeforeDestruction checks the record as if it ended at the destruction. Nothing was lost by then, so no exemption applies.
+func (checker *checker) checkCallsBeforeDestruction(input record.Record) {
+	if len(checker.events[record.Destruction]) == 0 {
+		return
 	}
+	end := checker.events[record.Destruction][0].End
+	prefix := record.Record{Events: slices.DeleteFunc(slices.Clone(input.Events), func(event record.Event) bool {
+		return event.Kind == record.Loss || event.Kind == record.Destruction
+	})}
+	for _, call := range input.Calls {
+		if call.End > end {
+			call.Response = record.Response{Error: "it ended after the destruction"}
+		}
+		if call.Start <= end {
+			prefix.Calls = append(prefix.Calls, call)
+		}
+	}
+	options := checker.options
+	options.IsPartial = true
+	for promise, violations := range VerifyRecord(prefix, options).Violations {
+		for _, violation := range violations {
+			if promise != Progress && !slices.Contains(checker.report.Violations[promise], violation) {
+				checker.addViolation(promise, "before the destruction: %s", violation)
+			}
+		}
+	}
+}
+
+// isLosableResponse reports whether the call is a refusal that no settlement restores, or a successful read, which may show such a refusal
+// or an unanswered write. Only checkCallsBeforeDestruction sees those.
+func (checker *checker) isLosableResponse(call *call) bool {
 	isOutcome := call.closesID() || call.getOutcome() != "" && (call.Operation == record.Grant || call.Operation == record.Adjust)
 	isLosable := call.IsDecided() && !call.IsSuccess() && !isOutcome
 	if call.Operation == record.GetGrant {
 		isLosable = call.IsSuccess()
 	}
-	return isLosable && checker.getLossEnd(call) != 0
+	return isLosable && checker.mayShowLostCommit(call)
 }
 
 // addLostUnits adds units, until the settlement, if a lost commit can have given them to an unanswered attempt of a write.
 func (checker *checker) addLostUnits(sum seriesSum, attempts callList, units int64) {
-	unanswered := attempts.findFirst(func(call *call) bool {
-		isTooLate := slices.ContainsFunc(checker.events[record.Destruction], func(event record.Event) bool { return event.End < call.Start })
-		return !call.IsDecided() && !isTooLate && checker.getLossEnd(call) != 0
-	})
+	unanswered := attempts.findFirst(func(call *call) bool { return !call.IsDecided() && checker.mayShowLostCommit(call) })
 	if unanswered != nil {
 		sum[attempts.getFirstStart(unanswered.Operation)] += units
 		sum[checker.getLossEnd(unanswered)] -= units
@@ -55,7 +82,8 @@ func (checker *checker) hasLosableState(replay *call, calls callList) bool {
 	isConfirmed := slices.ContainsFunc(calls, func(call *call) bool {
 		return call.Operation == record.Confirm && call.IsSuccess() && call.End < replay.Start
 	})
-	return (replay.GrantState == "unknown" || replay.GrantState == "expired" && isDue && !isConfirmed) && checker.getLossEnd(replay) != 0
+	return replay.GrantState == "unknown" && checker.getLossEnd(replay) != 0 ||
+		replay.GrantState == "expired" && isDue && !isConfirmed && checker.mayShowLostCommit(replay)
 }
 
 // sumLostGrants bounds the units that lost commits gave to unanswered grants, whose repeats were then refused.

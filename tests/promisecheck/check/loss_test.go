@@ -1,6 +1,7 @@
 package check
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
@@ -28,23 +29,41 @@ func TestLossExemptsOnlyWhatASettlementCannotRestore(t *testing.T) {
 		return combineMutations(moveCall("refusal", 12), insertCall(startSeconds, grant, 0, ""),
 			insertCall(20, makeRequest(record.Cancel, "unanswered"), 200, `{"outcome":"cancelled","state":"none"}`), insertCall(21, grant, 409, `{"code":"cancelled"}`))
 	}
+	showUnreleasedUnits := replaceInBody("read sale", `"remaining":4`, `"remaining":6`)
+	lostEvent := strings.Replace(basicEvents[0], `"event_id":"`, `"event_id":"lost-`, 1)
+	// followFeed adds a consumer that reads lostEvent at startSeconds, and the other events after the settlement.
+	followFeed := func(startSeconds float64, laterEvents ...string) mutation {
+		return func(calls fixture) {
+			calls.addFeed("follower", 52, laterEvents...)
+			calls.addCall("first page", startSeconds, calls["follower"].Request, 200, `{"events":[`+lostEvent+`],"next_cursor":"next"}`)
+			calls["follower"].Cursor = "next"
+		}
+	}
 	for name, test := range map[string]struct {
 		mutate      mutation
 		isViolation bool
 	}{
-		"a lost refusal is decided anew":            {combineMutations(refuseExcess(10), refuseExcess(60)), false},
-		"a later refusal is forgotten":              {combineMutations(refuseExcess(30), refuseExcess(60)), true},
-		"a grant is lost":                           {insertCall(60, makeRequest(record.GetGrant, "sale"), 404, notFoundBody), true},
-		"a sold_out is lost":                        {insertCall(60, makeRequest(record.GetGrant, "refused"), 404, notFoundBody), true},
-		"a closed id is granted":                    {combineMutations(insertCall(10, makeRequest(record.Confirm, "extra"), 404, notFoundBody), insertSale(60, 1)), true},
-		"a sale without a TTL expires":              {showState("expired"), true},
-		"an expiry is lost":                         {showExpiry(14.5), false},
-		"an expiry is early":                        {showExpiry(8), true},
-		"a replay shows a false release":            {showState("released"), true},
-		"a sold_out is false":                       {moveCall("refusal", 12), true},
-		"a read denies a grant":                     {insertCall(12, makeRequest(record.GetGrant, "sale"), 404, notFoundBody), true},
-		"a lost grant explains a sold_out":          {refuseAfterUnanswered(9), false},
-		"a grant to stopped machines explains none": {refuseAfterUnanswered(11), true},
+		"a read before the destruction lacks a release": {showUnreleasedUnits, true},
+		"a read after the destruction lacks a release":  {combineMutations(showUnreleasedUnits, moveCall("read sale", 12)), true},
+		"a refusal before the destruction is false":     {insertCall(5, record.Request{Operation: record.Release, GrantID: "sale", ID: "false", Quantity: 5}, 422, `{"code":"release_exceeds_grant"}`), true},
+		"a refusal after the destruction is forgotten":  {combineMutations(refuseExcess(12), refuseExcess(60)), true},
+		"an expiry after the destruction is lost":       {combineMutations(showExpiry(14.5), moveCall("read held", 16)), true},
+		"a consumer has a lost event":                   {followFeed(5, basicEvents...), false},
+		"a consumer misses an imported event":           {followFeed(5, omitEvent(basicEvents, 0)...), true},
+		"an event after the destruction is lost":        {followFeed(12, basicEvents...), true},
+		"a lost refusal is decided anew":                {combineMutations(refuseExcess(10), refuseExcess(60)), false},
+		"a later refusal is forgotten":                  {combineMutations(refuseExcess(30), refuseExcess(60)), true},
+		"a grant is lost":                               {insertCall(60, makeRequest(record.GetGrant, "sale"), 404, notFoundBody), true},
+		"a sold_out is lost":                            {insertCall(60, makeRequest(record.GetGrant, "refused"), 404, notFoundBody), true},
+		"a closed id is granted":                        {combineMutations(insertCall(10, makeRequest(record.Confirm, "extra"), 404, notFoundBody), insertSale(60, 1)), true},
+		"a sale without a TTL expires":                  {showState("expired"), true},
+		"an expiry is lost":                             {showExpiry(14.5), false},
+		"an expiry is early":                            {showExpiry(8), true},
+		"a replay shows a false release":                {showState("released"), true},
+		"a sold_out is false":                           {moveCall("refusal", 12), true},
+		"a read denies a grant":                         {insertCall(12, makeRequest(record.GetGrant, "sale"), 404, notFoundBody), true},
+		"a lost grant explains a sold_out":              {refuseAfterUnanswered(9), false},
+		"a grant to stopped machines explains none":     {refuseAfterUnanswered(11), true},
 	} {
 		calls := makeCorrectFixture()
 		test.mutate(calls)
@@ -62,14 +81,23 @@ func TestLossExemptsNoFalseSoldOutOfATour(t *testing.T) {
 	}
 }
 
-func TestOnlyAPoolThatWasDeletedBeforeTheSettlementLosesItsEvents(t *testing.T) {
-	for lossEndSeconds, isViolation := range map[float64]bool{39: true, 41: false} {
+func TestLostOrderOfADeletedPoolNeedsAPurgedEvent(t *testing.T) {
+	events := []string{checkoutEvents[0], checkoutEvents[2], checkoutEvents[4], checkoutEvents[6], formatEvent("purged", "q", 0, "", "")}
+	for eventCount, isViolation := range map[int]bool{4: true, 5: false} {
 		calls := makeDeletionFixture()
-		calls.addFeed("feed", 52, checkoutEvents[0], checkoutEvents[2], checkoutEvents[4], checkoutEvents[6])
+		calls.addFeed("feed", 52, events[:eventCount]...)
 		calls.addCall("lost", 20, record.Request{Operation: record.Grant, GrantID: "@fra:a", Pool: "q", Quantity: 1}, 201, `{"outcome":"granted"}`)
-		report := calls.verifyRecord(testOptions, record.Event{Kind: record.Loss, Start: convertSeconds(19), End: convertSeconds(lossEndSeconds)})
+		report := calls.verifyRecord(testOptions, record.Event{Kind: record.Loss, Start: convertSeconds(19), End: convertSeconds(41)})
 		if (len(report.Violations[Feed]) > 0) != isViolation {
-			t.Errorf("lossEndSeconds=%v: expected isViolation=%t, got %v", lossEndSeconds, isViolation, report)
+			t.Errorf("eventCount=%d: expected isViolation=%t, got %v", eventCount, isViolation, report)
 		}
+	}
+}
+
+func TestLossOfTheClusterExemptsNoSaleCall(t *testing.T) {
+	calls := makeCheckoutFixture()
+	calls["repeated close"].IsReplayed = false
+	if report := calls.verifyRecord(testOptions, record.Event{Kind: record.Loss, Start: convertSeconds(29), End: convertSeconds(33)}); len(report.Violations[OneOutcome]) != 1 {
+		t.Fatal(report)
 	}
 }

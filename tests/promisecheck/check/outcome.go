@@ -31,7 +31,7 @@ func (checker *checker) checkOutcome(grant *grantHistory) {
 // checkReplays checks that the attempts of one write got one response, and that only one of them was executed.
 func (checker *checker) checkReplays(attempts callList) {
 	first := attempts.findFirst((*call).isSaved)
-	if first == nil || first.Operation == record.DeletePool && checker.getLossEnd(first) != 0 { // A settlement restores no key.
+	if first == nil || first.Operation == record.DeletePool && checker.mayShowLostCommit(first) { // A settlement restores no key.
 		return
 	}
 	verbatim := attempts.findFirst(func(call *call) bool { return call.isSaved() && !call.IsReencoded })

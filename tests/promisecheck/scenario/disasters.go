@@ -83,7 +83,7 @@ func (run *run) startLoadWithRemoteWrites() {
 }
 
 // recoverAndSettle follows the runbook, but exports only the writes since KNOWN UNTIL. Unless lostSite is "", for all, it
-// also omits the acknowledged remotely durable ones, so the read-back finds them only if the off-site copies had them.
+// also omits sale calls and the acknowledged remotely durable writes, so the read-back finds those only if the other sites had them.
 func (run *run) recoverAndSettle(lostSite string, recoverFlags ...string) {
 	lostAt := time.Now()
 	run.recorder.AddEvent(record.Destruction, record.GetTime(), lostSite)
@@ -102,7 +102,7 @@ func (run *run) recoverAndSettle(lostSite string, recoverFlags ...string) {
 	run.sleepFor(time.Until(lostAt.Add(traffic.AttemptTimeout + time.Second)))
 	callsPath := filepath.Join(run.directory, "calls.jsonl")
 	content := traffic.EncodeSettlementFile(run.recorder.GetRecord().Calls, func(call record.Call) bool {
-		return call.End >= knownUntil && (lostSite == "" || call.Durability == "" || !call.IsSuccess())
+		return call.End >= knownUntil && (lostSite == "" || !call.Operation.IsSaleCall() && (call.Durability == "" || !call.IsSuccess()))
 	})
 	run.requireSuccess(os.WriteFile(callsPath, slices.Concat(content, []byte(`{"op":"grant"`)), 0o600))
 	if _, err := run.cluster.RunConfigCommand(run.ctx, "cluster", "settle", "--calls", callsPath); err == nil {

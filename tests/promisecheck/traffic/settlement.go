@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
@@ -28,7 +29,7 @@ func EncodeSettlementFile(calls []record.Call, isExported func(record.Call) bool
 	}
 	var file bytes.Buffer
 	for _, call := range calls {
-		if !call.Operation.IsRead() && !call.Operation.IsSaleCall() && selected[call.Request] == call && isExported(call) {
+		if !call.Operation.IsRead() && selected[call.Request] == call && isExported(call) {
 			_ = json.NewEncoder(&file).Encode(makeSettlementLine(call)) // The checks report a malformed body.
 		}
 	}
@@ -51,9 +52,9 @@ func makeSettlementLine(call record.Call) (line settlementLine) {
 	switch call.Operation {
 	case record.DeletePool:
 		line.Operation, line.Pool = "delete", call.Pool
-	case record.CreatePool, record.Adjust:
+	case record.CreatePool, record.Adjust, record.OpenPool, record.ClosePool, record.Schedule:
 		_, _, body := encodeRequest(call.Request)
-		body.Operation, body.Pool = map[record.Operation]record.Operation{record.CreatePool: "create", record.Adjust: "adjust"}[call.Operation], call.Pool
+		body.Operation, body.Pool = record.Operation(strings.TrimSuffix(string(call.Operation), "_pool")), call.Pool
 		line.requestBody = *body
 	default:
 		line.requestBody = encodeItem(call.Request)
