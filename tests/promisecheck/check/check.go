@@ -68,6 +68,8 @@ type checker struct {
 	report  Report
 	events  map[record.EventKind][]record.Event
 	calls   callList
+	// openAttempts counts the calls in progress.
+	openAttempts series
 	// writes holds the attempts of each distinct write.
 	writes map[record.Request]callList
 	// grants holds one history for each pool of an id.

@@ -101,13 +101,12 @@ func (checker *checker) checkMissingPools() {
 
 // checkDeletions checks that a pool is deleted without force only if it has no allocated unit, and is in use only if it has one.
 func (checker *checker) checkDeletions(pool *poolHistory) {
-	negatedUpper := subtractSeries(nil, pool.allocated.upper)
 	for _, deletion := range pool.deletions {
 		start := deletion.Start
 		if deletion.IsReplayed {
 			start = pool.deletions.filterCalls(func(call *call) bool { return call.Request == deletion.Request }).getFirstStart(record.DeletePool)
 		}
-		if deletion.Status == http.StatusConflict && (deletion.IsForced || negatedUpper.getMinimum(start, deletion.End) >= 0) {
+		if deletion.Status == http.StatusConflict && (deletion.IsForced || pool.allocated.upper.getMaximum(start, deletion.End) <= 0) {
 			checker.addViolation(Deletion, "pool_in_use with force, or while allocated=0: %v", deletion)
 		}
 	}

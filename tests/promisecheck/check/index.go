@@ -16,6 +16,7 @@ func (checker *checker) indexRecord(input record.Record) {
 	checker.grantItems = map[string]record.Items{}
 	checker.pools = map[string]*poolHistory{}
 	checker.tour = newTour(input.Calls)
+	checker.openAttempts = sumOpenAttempts(input.Calls)
 	for _, event := range input.Events {
 		checker.events[event.Kind] = append(checker.events[event.Kind], event)
 	}

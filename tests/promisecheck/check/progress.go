@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,10 +14,35 @@ import (
 // maskedRefusalPattern matches the 503 by which a proxy or client passes on a shard's refusal of a retry.
 var maskedRefusalPattern = regexp.MustCompile(`its retry failed: escrowd: (pool_closed|pool_not_found|pool_deleted|grant_not_found|id_conflict)\b`)
 
-// showsUnavailability is false if a stopping node sends its caller to another. The limit on retry loops covers that call.
-func (call *call) showsUnavailability() bool {
-	return call.Status == http.StatusServiceUnavailable && call.body.Reason != "overloaded" &&
-		!strings.Contains(call.Body, `"detail":"the node is stopping"`) && !maskedRefusalPattern.MatchString(call.Body)
+// A node sheds no call while it has fewer than 192 in progress. minOverloadAttemptCount is lower, and overloadWindow looks back,
+// because a node can still have attempts that their callers have abandoned.
+const (
+	minOverloadAttemptCount = 128
+	overloadWindow          = time.Second
+)
+
+// sumOpenAttempts returns the number of attempts that the clients have in progress.
+func sumOpenAttempts(calls []record.Call) series {
+	counts := seriesSum{}
+	for _, call := range calls {
+		counts[call.Start]++
+		counts[call.End]--
+	}
+	return counts.buildSeries()
+}
+
+// showsUnavailability reports whether the call got a 503 that neither overload nor the shutdown of a node explains, and that
+// masks no refusal. The limit on retry loops covers the others.
+func (checker *checker) showsUnavailability(call *call) bool {
+	switch {
+	case call.Status != http.StatusServiceUnavailable:
+		return false
+	case call.body.Reason == "overloaded":
+		return checker.openAttempts.getMaximum(call.Start.Add(-overloadWindow), call.End) < minOverloadAttemptCount
+	case strings.Contains(call.Body, `"detail":"the node is stopping"`):
+		return !slices.ContainsFunc(checker.events[record.Shutdown], func(event record.Event) bool { return event.Start <= call.End && call.Start <= event.End })
+	}
+	return !maskedRefusalPattern.MatchString(call.Body)
 }
 
 // checkProgress checks, for each interval in which the cluster must be available, that no client retries for longer
@@ -32,7 +58,7 @@ func (checker *checker) checkProgress() {
 		if previous := finalAttempts[loop]; loop.start != 0 && (previous == nil || !previous.IsDecided()) {
 			finalAttempts[loop] = call
 		}
-		if !call.showsUnavailability() {
+		if !checker.showsUnavailability(call) {
 			continue
 		}
 		for _, interval := range checker.events[record.Available] {

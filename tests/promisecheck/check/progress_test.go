@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -31,6 +32,15 @@ func TestTwoSecondLimitAppliesUnlessTheMachineStalled(t *testing.T) {
 	insertMasked := func(code string) mutation {
 		return insertCall(22.1, makeRequest(record.GetGrant, "sale"), 503, `{"code":"unavailable","reason":"timeout","detail":"its retry failed: escrowd: `+code+`"}`)
 	}
+	insertStopping := insertCall(22.1, makeRequest(record.GetGrant, "sale"), 503, `{"code":"unavailable","detail":"the node is stopping"}`)
+	insertOverload := func(attemptCount int, attemptStartSeconds float64) mutation {
+		return func(calls fixture) {
+			calls.addCall("shed", 25, makeRequest(record.GetGrant, "sale"), 503, `{"code":"unavailable","reason":"overloaded"}`)
+			for index := range attemptCount {
+				calls.addCall(fmt.Sprint("attempt ", index), attemptStartSeconds, makeRequest(record.GetGrant, "sale"), 200, saleBody)
+			}
+		}
+	}
 	healed := makeEvent(record.Healed, 20, 70)
 	for name, test := range map[string]struct {
 		mutate   mutation
@@ -39,6 +49,11 @@ func TestTwoSecondLimitAppliesUnlessTheMachineStalled(t *testing.T) {
 	}{
 		"early 503":            {insertRefusal(21.9), nil, ""},
 		"late 503":             {insertRefusal(22.1), nil, "got 503"},
+		"overload":             {insertOverload(minOverloadAttemptCount, 24), nil, ""},
+		"few open attempts":    {insertOverload(minOverloadAttemptCount-2, 25), nil, "got 503"},
+		"earlier overload":     {insertOverload(minOverloadAttemptCount, 23), nil, "got 503"},
+		"shutdown":             {insertStopping, []record.Event{makeEvent(record.Shutdown, 22, 23)}, ""},
+		"earlier shutdown":     {insertStopping, []record.Event{makeEvent(record.Shutdown, 21, 22)}, "got 503"},
 		"masked refusal":       {insertMasked("pool_closed"), nil, ""},
 		"masked failure":       {insertMasked("unavailable"), nil, "got 503"},
 		"503 after a stall":    {insertRefusal(22.1), []record.Event{makeEvent(record.Stall, 20.5, 21)}, ""},

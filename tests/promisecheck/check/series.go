@@ -58,15 +58,24 @@ func subtractSeries(minuend, subtrahend series) series {
 
 func (steps series) getValue(instant record.Time) int64 { return steps.getMinimum(instant, instant) }
 
-// getMinimum returns the lowest value in the closed interval from start to end.
 func (steps series) getMinimum(start, end record.Time) int64 {
+	minimum, _ := steps.getRange(start, end)
+	return minimum
+}
+
+func (steps series) getMaximum(start, end record.Time) int64 {
+	_, maximum := steps.getRange(start, end)
+	return maximum
+}
+
+// getRange returns the lowest and the highest value in the closed interval from start to end.
+func (steps series) getRange(start, end record.Time) (minimum, maximum int64) {
 	index := sort.Search(len(steps), func(index int) bool { return steps[index].start > start })
-	var minimum int64
 	if index > 0 {
-		minimum = steps[index-1].value
+		minimum, maximum = steps[index-1].value, steps[index-1].value
 	}
 	for ; index < len(steps) && steps[index].start <= end; index++ {
-		minimum = min(minimum, steps[index].value)
+		minimum, maximum = min(minimum, steps[index].value), max(maximum, steps[index].value)
 	}
-	return minimum
+	return minimum, maximum
 }

@@ -33,7 +33,7 @@ func (checker *checker) checkTimeLimit() {
 		}
 	}
 	for _, call := range checker.calls {
-		if !call.showsUnavailability() {
+		if !checker.showsUnavailability(call) {
 			continue
 		}
 		duration, description := checker.getTimeSinceHeal(call.End)

@@ -198,6 +198,8 @@ const (
 	// Outage is the stop of a node while another of its site does not run. Its description is the site's name. The time of
 	// that site's shards may stand still from then on.
 	Outage EventKind = "outage"
+	// Shutdown lasts from the SIGTERM of a node to its exit.
+	Shutdown EventKind = "shutdown"
 	// Loss lasts from the earliest commit that a recovery may have lost to the end of the settlement. Its description is the site's
 	// name, or "" for the whole cluster.
 	Loss EventKind = "loss"

@@ -81,6 +81,7 @@ func (run *run) killNodes(names ...string) {
 
 func (run *run) stopNodes(names ...string) {
 	run.waitUntilListening(names...) // A process that has only just started cannot handle SIGTERM yet.
+	defer run.recorder.AddEvent(record.Shutdown, record.GetTime(), strings.Join(names, ","))
 	run.applyToNodes("stop", run.deployment.StopNode, stopped, names)
 }
 
