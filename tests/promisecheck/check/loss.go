@@ -56,12 +56,24 @@ func (checker *checker) checkCallsBeforeDestruction(input record.Record) {
 // isLosableResponse reports whether the call is a refusal that no settlement restores, or a successful read, which may show such a refusal
 // or an unanswered write. Only checkCallsBeforeDestruction sees those.
 func (checker *checker) isLosableResponse(call *call) bool {
+	if call.Operation.IsSaleCall() {
+		return checker.mayShowLostCommit(call) && checker.isRepeatedBeforeSettlement(call)
+	}
 	isOutcome := call.closesID() || call.getOutcome() != "" && (call.Operation == record.Grant || call.Operation == record.Adjust)
 	isLosable := call.IsDecided() && !call.IsSuccess() && !isOutcome
 	if call.Operation == record.GetGrant {
 		isLosable = call.IsSuccess()
 	}
 	return isLosable && checker.mayShowLostCommit(call)
+}
+
+// isRepeatedBeforeSettlement matches a known issue of the README: after the loss of every site, the repeat of a lost sale call
+// executes again until the settlement has imported the original.
+func (checker *checker) isRepeatedBeforeSettlement(original *call) bool {
+	return checker.events[record.Loss][0].Description == "" && slices.ContainsFunc(checker.calls, func(repeat *call) bool {
+		return repeat.Operation == original.Operation && repeat.Request == original.Request &&
+			checker.getLossEnd(repeat) != 0 && !checker.mayShowLostCommit(repeat)
+	})
 }
 
 // addLostUnits adds units, until the settlement, if a lost commit can have given them to an unanswered attempt of a write.

@@ -94,10 +94,14 @@ func TestLostOrderOfADeletedPoolNeedsAPurgedEvent(t *testing.T) {
 	}
 }
 
-func TestLossOfTheClusterExemptsNoSaleCall(t *testing.T) {
-	calls := makeCheckoutFixture()
-	calls["repeated close"].IsReplayed = false
-	if report := calls.verifyRecord(testOptions, record.Event{Kind: record.Loss, Start: convertSeconds(29), End: convertSeconds(33)}); len(report.Violations[OneOutcome]) != 1 {
-		t.Fatal(report)
+func TestLostSaleCallExecutesAgainOnlyBeforeTheSettlement(t *testing.T) {
+	destruction := record.Event{Kind: record.Destruction, Start: convertSeconds(31), End: convertSeconds(31)}
+	for lossEndSeconds, isViolation := range map[float64]bool{35: true, 37: false} {
+		calls := makeCheckoutFixture()
+		calls["repeated close"].IsReplayed = false
+		report := calls.verifyRecord(testOptions, destruction, record.Event{Kind: record.Loss, Start: convertSeconds(29), End: convertSeconds(lossEndSeconds)})
+		if (len(report.Violations[OneOutcome]) > 0) != isViolation {
+			t.Errorf("lossEndSeconds=%v: expected isViolation=%t, got %v", lossEndSeconds, isViolation, report)
+		}
 	}
 }
