@@ -1,6 +1,13 @@
 package scenario
 
-import "time"
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/escrowd/escrowd/tests/promisecheck/traffic"
+)
 
 func killAndPauseNodes(run *run) {
 	run.startLoad()
@@ -138,12 +145,21 @@ func startDeadVoterAfterCrash(run *run) {
 	run.startNodes("fra-2")
 }
 
-// rebootSiteWithDeadRemoteNode checks that the site waits for its witness, and then needs no operator.
+// rebootSiteWithDeadRemoteNode checks that the site names its witness and decides nothing without it, that the other site sells
+// meanwhile, and that no operator is needed afterwards.
 func rebootSiteWithDeadRemoteNode(run *run) {
 	run.startLoad()
 	run.killNodes("iad-2")
 	run.powerOffNodes(initialVoters...)
 	run.startNodes(initialVoters...)
 	run.waitUntilStalled(true, initialVoters...)
+	// A shard that only starts also has a problem, and one that gives up on a witness does so after a second.
+	if grantedCount := run.attemptGrants(initialVoters, probePool, 1, 3*time.Second); grantedCount > 0 {
+		run.requireSuccess(fmt.Errorf("granted_count=%d while the witness iad-2 was down, expected 0", grantedCount))
+	}
+	run.waitForReplicas(initialVoters, "problems that name iad-2", func(replicas []traffic.Replica) bool {
+		return !slices.ContainsFunc(replicas, func(replica traffic.Replica) bool { return !strings.Contains(replica.Problem, "iad-2") })
+	})
+	run.buyUnits("iad-0", probePool, 20, 1)
 	run.startNodes("iad-2")
 }
