@@ -28,6 +28,11 @@ func (checker *checker) countCoverage() {
 			coverage["deleted_pools"]++
 		}
 	}
+	for _, pool := range checker.tour.pools {
+		if pool.deletionEnd != never {
+			coverage["deleted_tour_pools"]++
+		}
+	}
 	for _, items := range checker.grants {
 		checker.countOverload(items[0])
 	}

@@ -15,6 +15,7 @@ func (call *call) showsMissingPool() bool {
 
 // indexDeletions finds when each pool was deleted.
 func (checker *checker) indexDeletions() {
+	namedPools := map[*poolHistory]bool{}
 	for _, call := range checker.calls {
 		if call.Operation != record.DeletePool && !call.showsMissingPool() {
 			continue
@@ -24,6 +25,7 @@ func (checker *checker) indexDeletions() {
 			continue
 		}
 		pool, isProof := pools[0], call.IsSuccess() || call.showsMissingPool()
+		namedPools[pool] = true
 		if isProof && pool.deletionProof == nil {
 			pool.deletionProof = call
 		}
@@ -33,7 +35,7 @@ func (checker *checker) indexDeletions() {
 			}
 		}
 	}
-	for _, pool := range checker.pools {
+	for pool := range namedPools {
 		pool.deletionStart = pool.listEffectiveDeletions().getFirstStart(record.DeletePool)
 	}
 }
@@ -83,6 +85,7 @@ func (checker *checker) checkMissingPools() {
 	for _, call := range checker.calls {
 		pools := checker.listPools(call)
 		switch {
+		case checker.tour.orders[call.GrantID] != nil: // See checkDeletedItems.
 		case call.showsMissingPool():
 			if !slices.ContainsFunc(pools, func(pool *poolHistory) bool { return pool.deletionStart <= call.End && call.isRefusedBy(pool.name) }) {
 				checker.addViolation(Durability, "a created pool is missing: %v", call)

@@ -34,6 +34,12 @@ func (checker *checker) checkExpiry(grant *grantHistory) {
 	case confirmed != nil && grant.calls.getFirstStart(record.Confirm) > latestExpiry.Add(timestampTolerance) && !checker.hasUndecidedExtension(grant):
 		checker.addViolation(Expiry, "confirmed after expires_at=%v: %v", grant.expiresAt, confirmed)
 	}
+	checker.checkExpiryDelay(grant)
+}
+
+// checkExpiryDelay uses only the id, calls and expiresAt of grant.
+func (checker *checker) checkExpiryDelay(grant *grantHistory) {
+	latestExpiry := checker.getLatestExpiry(grant)
 	for _, call := range grant.calls {
 		if !call.showsCurrentState() || call.getState() != "held" {
 			continue

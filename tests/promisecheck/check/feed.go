@@ -127,7 +127,7 @@ func (checker *checker) collectConsumers() map[string]*consumer {
 			if checker.mayShowLostCommit(read) {
 				consumer.isLosable[event.EventID] = true
 			}
-			if pool := checker.pools[event.Pool]; pool != nil && pool.isLive() || checker.tour.pools[event.Pool] != nil {
+			if pool := checker.findPool(event.Pool); pool != nil && pool.isLive() {
 				consumer.events.addEvent(event)
 			} else if pool != nil && event.Type == "purged" && read.End < pool.deletionStart {
 				checker.addViolation(Feed, "pool=%s was purged before its deletion: %v", pool.name, read)

@@ -95,11 +95,19 @@ func (checker *checker) indexGrant(id string, calls callList) {
 	}
 }
 
-// listPools returns the pools of the call's grant id, or else the pool that it names.
+// findPool returns a pool of the tour or any other, or nil.
+func (checker *checker) findPool(name string) *poolHistory {
+	if pool := checker.tour.pools[name]; pool != nil {
+		return &pool.poolHistory
+	}
+	return checker.pools[name]
+}
+
+// listPools returns the pools of the call's grant id, or else the pool that it names. A tour order has none, since it outlives any deletion.
 func (checker *checker) listPools(call *call) []*poolHistory {
 	var pools []*poolHistory
 	for _, item := range cmp.Or(checker.grantItems[call.GrantID], call.GetItems()) {
-		if pool := checker.pools[item.Pool]; pool != nil && call.Operation != record.ListPools {
+		if pool := checker.findPool(item.Pool); pool != nil && call.Operation != record.ListPools && checker.tour.orders[call.GrantID] == nil {
 			pools = append(pools, pool)
 		}
 	}

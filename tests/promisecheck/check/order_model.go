@@ -39,11 +39,15 @@ func (order orderState) applyRefusal(step orderStep) []orderState {
 	code := step.final.body.Code
 	var isPossible bool
 	switch {
+	case code == "pool_not_found": // See checkDeletedItems.
+		isPossible = step.Operation == record.Grant && order.outcome == "" || step.Operation == record.Amend && holdsUnits(order.state)
 	case step.Operation == record.Grant:
 		order.outcome = cmp.Or(order.outcome, "sold_out")
 		isPossible = order.outcome == code
 	case code == "grant_not_found":
-		isPossible = order.outcome == "" && step.Operation == record.GetGrant
+		if isPossible = order.outcome == ""; step.Operation != record.GetGrant { // A write closes the id.
+			order = orderState{outcome: "cancelled", state: "none", isCancelled: true}
+		}
 	case code == "cancelled":
 		isPossible = order.isCancelled
 	case code == "release_exceeds_grant":

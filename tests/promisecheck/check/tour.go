@@ -2,11 +2,13 @@ package check
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
 
-// tour holds the pools that have parents, choices, amendments and schedules, and their orders. These pools are never adjusted or deleted.
+// tour holds the pools that have parents, choices, amendments and schedules, and their orders. These pools are never adjusted,
+// and are deleted only without force, once each of their orders has also named a pool that stays.
 type tour struct {
 	pools  map[string]*tourPool
 	orders map[string]*orderHistory
@@ -23,7 +25,7 @@ func newTour(calls []record.Call) *tour {
 	tour := &tour{map[string]*tourPool{}, map[string]*orderHistory{}}
 	for _, call := range calls {
 		if call.IsTour {
-			tour.pools[call.Pool] = &tourPool{poolHistory: poolHistory{name: call.Pool, initialLimit: call.Quantity, deletionEnd: never}, parent: call.Parent}
+			tour.pools[call.Pool] = &tourPool{poolHistory: poolHistory{name: call.Pool, initialLimit: call.Quantity, deletionStart: never, deletionEnd: never}, parent: call.Parent}
 		}
 	}
 	for _, call := range calls {
@@ -83,6 +85,9 @@ func (checker *checker) checkTour() {
 	tour := checker.tour
 	for id, order := range tour.orders {
 		checker.checkOrderHistory(id, order)
+		if hold := order.calls.findFirst(func(call *call) bool { return call.getExpiry() != 0 }); hold != nil {
+			checker.checkExpiryDelay(&grantHistory{id: id, calls: order.calls, expiresAt: hold.getExpiry()})
+		}
 	}
 	if len(checker.report.Violations[OrderHistory]) > 0 { // The pools then have no bounds.
 		return
@@ -93,6 +98,7 @@ func (checker *checker) checkTour() {
 		pool.allocated = tour.sumOrders(func(order orderState) int64 { return tour.countUnits(order, name) })
 		pool.unallocated = subtractSeries(subtractSeries(limit, pool.allocated.upper), checker.sumLostTourUnits(name))
 		checker.checkOversell(&pool.poolHistory)
+		checker.checkDeletions(&pool.poolHistory)
 		checker.checkAudits(&pool.poolHistory, tour.sumOrders(func(order orderState) int64 {
 			if order.state != "held" {
 				return 0
@@ -106,6 +112,7 @@ func (checker *checker) checkTour() {
 			if step.final != nil && (step.Operation == record.Grant || step.Operation == record.Amend) {
 				checker.checkTourSoldOut(step, order.grant.Channel)
 				checker.checkOpenWindows(step, order.grant.Channel)
+				checker.checkDeletedItems(step)
 			}
 		}
 		for _, call := range order.calls {
@@ -114,7 +121,7 @@ func (checker *checker) checkTour() {
 	}
 }
 
-// checkTourSoldOut checks that each alternative of a refused call can have lacked units, or was a closed option of a choice.
+// checkTourSoldOut checks that each alternative of a refused call can have lacked units, or was a closed or deleted option of a choice.
 func (checker *checker) checkTourSoldOut(step orderStep, channel string) {
 	refusal := step.final
 	if refusal.body.Code != "sold_out" {
@@ -127,12 +134,31 @@ func (checker *checker) checkTourSoldOut(step orderStep, channel string) {
 		for name, pool := range checker.tour.pools {
 			if units := checker.tour.sumQuantities(items, name); units > 0 && (isChoice || cmp.Or(refusal.body.Pool, name) == name) {
 				isExplained = isExplained || pool.unallocated.getMinimum(step.start, step.end) < units ||
-					isChoice && checker.canHaveSaleState(pool, channel, false, step.start, step.end)
+					isChoice && (pool.deletionStart <= step.end || checker.canHaveSaleState(pool, channel, false, step.start, step.end))
 			}
 		}
 		if !isExplained {
 			checker.addViolation(TrueSoldOut, "items=%v were available throughout the request: %v", items.ListItems(), refusal)
 			return
 		}
+	}
+}
+
+// checkDeletedItems checks that a success took no unit of a deleted pool, and that each alternative of a call that got
+// pool_not_found needs a pool that can have been deleted.
+func (checker *checker) checkDeletedItems(step orderStep) {
+	response := step.final
+	for _, item := range cmp.Or(step.Changes, response.getShownItems()).ListItems() {
+		if pool := checker.tour.pools[item.Pool]; response.IsSuccess() && pool != nil && item.Quantity > 0 && pool.deletionEnd < step.start {
+			checker.addViolation(Deletion, "took units of the deleted pool=%s: %v", pool.name, response)
+		}
+	}
+	isCause := func(item record.Item) bool {
+		return item.Quantity > 0 && checker.tour.pools[item.Pool].deletionStart <= step.end &&
+			(len(step.ListOptions()) > 0 || cmp.Or(response.body.Pool, item.Pool) == item.Pool)
+	}
+	lacksCause := func(items record.Items) bool { return !slices.ContainsFunc(items[:], isCause) }
+	if response.showsMissingPool() && slices.ContainsFunc(listAlternatives(step.Request), lacksCause) {
+		checker.addViolation(Durability, "a created pool is missing: %v", response)
 	}
 }

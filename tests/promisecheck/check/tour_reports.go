@@ -44,7 +44,7 @@ func (checker *checker) checkTourEvents(events eventsBySubject) {
 	for id, order := range tour.orders {
 		sequence := events[feedSubject{grantID: id}]
 		for name, pool := range tour.pools {
-			if audit := checker.requireIdleRead(&pool.poolHistory, record.Audit); audit != nil && len(order.phases) > 0 {
+			if audit := checker.requireIdleRead(&pool.poolHistory, record.Audit); audit != nil && pool.isLive() && len(order.phases) > 0 {
 				checker.checkOrderEvents(order, name, audit, slices.DeleteFunc(slices.Clone(sequence), func(event record.FeedEvent) bool { return event.Pool != name }))
 			}
 		}
@@ -69,7 +69,7 @@ func (checker *checker) checkOrderEvents(order *orderHistory, pool string, audit
 		}
 	}
 	for _, step := range order.steps {
-		if delta := checker.tour.sumQuantities(step.Changes, pool); delta != 0 && step.final != nil && step.final.IsSuccess() {
+		if delta := checker.tour.sumQuantities(step.Changes, pool); delta != 0 && step.start < audit.End && step.final != nil && step.final.IsSuccess() {
 			expectedAmendments[step.ID] = delta
 		}
 	}

@@ -20,7 +20,7 @@ func (checker *checker) checkOpenWindows(step orderStep, channel string) {
 	}
 }
 
-// checkClosedWindow checks that each alternative of a call that got 423 needs a pool that can have been closed.
+// checkClosedWindow checks that each alternative of a call that got 423 needs a pool that can have been closed, or is a deleted option.
 func (checker *checker) checkClosedWindow(call *call, channel string) {
 	if call.body.Code != "pool_closed" {
 		return
@@ -28,7 +28,8 @@ func (checker *checker) checkClosedWindow(call *call, channel string) {
 	for _, items := range listAlternatives(call.Request) {
 		isExplained := false
 		for name, pool := range checker.tour.pools {
-			isExplained = isExplained || checker.tour.sumQuantities(items, name) > 0 && checker.canHaveSaleState(pool, channel, false, call.Start, call.End)
+			isExplained = isExplained || checker.tour.sumQuantities(items, name) > 0 &&
+				(checker.canHaveSaleState(pool, channel, false, call.Start, call.End) || len(call.ListOptions()) > 1 && pool.deletionStart <= call.End)
 		}
 		if !isExplained {
 			checker.addViolation(SaleWindow, "refused while items=%v were on sale for channel=%q: %v", items.ListItems(), channel, call)

@@ -42,6 +42,8 @@ type run struct {
 	proxies       *cluster.Proxies
 	sites         []cluster.Site
 	isOnOldBinary bool
+	// isUpgrade is set if any part of the run has an older binary.
+	isUpgrade bool
 	// hasDisaster is set once the script has lost or restored several disks of a shard, which may halt it.
 	hasDisaster     bool
 	hasRemoteWrites bool
@@ -90,6 +92,7 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 	var credentials traffic.Credentials
 	var err error
 	run.sites, run.isOnOldBinary = scenario.sites, scenario.IsUpgrade
+	run.isUpgrade = scenario.IsUpgrade || run.options.NextBinary != ""
 	binary := run.options.Binary
 	if scenario.IsUpgrade {
 		binary = run.options.OldBinary
@@ -169,7 +172,7 @@ func (run *run) startLoad() {
 	var err error
 	run.load, err = run.client.StartLoad(run.ctx, traffic.Workload{
 		PoolPrefix: "load", OrdersPerSecond: run.options.OrdersPerSecond, Seed: run.options.Seed, Timeout: run.getRequestTimeout(),
-		IsBasic: run.isOnOldBinary, HasRemoteWrites: run.hasRemoteWrites,
+		IsBasic: run.isOnOldBinary, HasRemoteWrites: run.hasRemoteWrites, KeepsTourPools: run.isUpgrade,
 	})
 	run.requireSuccess(err)
 	run.sleepFor(time.Second)

@@ -29,6 +29,8 @@ type Workload struct {
 	IsBasic bool
 	// HasRemoteWrites makes some grants, confirms and releases remotely durable.
 	HasRemoteWrites bool
+	// KeepsTourPools omits the deletion of tour pools, after which cluster version 8 can execute an order's calls again.
+	KeepsTourPools bool
 }
 
 // Load starts orders at a fixed rate, however slow the responses are. To bound the retries in an outage,
