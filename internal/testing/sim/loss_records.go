@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
@@ -49,7 +50,10 @@ func (simulator *Simulator) markUnverifiedCalls() {
 		return request.ID != "" && simulator.cluster.GetRecoveryNumber(simulator.getHome(request.ID)) > 0 ||
 			usesOrigin && simulator.cluster.GetRecoveryNumber(simulator.cluster.GetOrigin(request.Pool)) > 0
 	}
-	uncertainIDs, undecidedIDs, uncertainPools := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	uncertainIDs, undecidedIDs, firstUncertainCalls := map[string]bool{}, map[string]bool{}, map[string]*Call{}
+	isUncertainAt := func(pool string, instant time.Duration) bool {
+		return firstUncertainCalls[pool] != nil && firstUncertainCalls[pool].Start <= instant
+	}
 	for _, call := range simulator.recorder.calls {
 		// Only a call that reached a retired incarnation can have had an effect there.
 		if call.IsFinal() || !isLost(call) || call.Response.Code == protocol.CodeRecovering || call.End == call.Start || call.Request.Operation == protocol.OperationGetGrant {
@@ -62,14 +66,14 @@ func (simulator *Simulator) markUnverifiedCalls() {
 			undecidedIDs[call.Request.ID] = true
 		}
 		for _, pool := range simulator.recorder.poolsByID[call.Request.ID] {
-			uncertainPools[pool] = true
+			firstUncertainCalls[pool] = cmp.Or(firstUncertainCalls[pool], call)
 		}
 	}
 	for _, call := range simulator.recorder.calls {
 		switch request, code := &call.Request, call.Response.Code; {
 		case code == protocol.CodeSoldOut && isClaim(request):
-			simulator.loss.unverifiedRefusals[request.ID] = uncertainPools[call.getRefusedItem().Pool]
-		case code == protocol.CodePoolInUse && uncertainPools[request.Pool], isLost(call) && call.IsFinal() && code != protocol.CodeOK,
+			simulator.loss.unverifiedRefusals[request.ID] = isUncertainAt(call.getRefusedItem().Pool, call.End)
+		case code == protocol.CodePoolInUse && isUncertainAt(request.Pool, call.End), isLost(call) && call.IsFinal() && code != protocol.CodeOK,
 			request.Operation == protocol.OperationGetGrant && isLost(call) && (uncertainIDs[request.ID] || call.Response.Grant.Outcome == protocol.OutcomeCancelled),
 			request.Operation == protocol.OperationRelease && undecidedIDs[request.ID] && call.Response.Released == 0:
 			simulator.loss.unverifiedCalls[call] = true
@@ -82,4 +86,16 @@ func (simulator *Simulator) isUnverified(call *Call) bool {
 	isRefusal := call.Response.Code == protocol.CodeSoldOut || call.Response.Grant.Outcome == protocol.OutcomeSoldOut
 	return simulator.loss.unverifiedCalls[call] || showsOrder && simulator.loss.unorderedReleases[call.Request.ID] ||
 		isRefusal && simulator.loss.unverifiedRefusals[call.Request.ID]
+}
+
+// checkUnverifiedRefusals checks that those ids stay refused, which the history check cannot see. That each refusal was true is
+// checked on the committed counters, which include the lost commits.
+func (simulator *Simulator) checkUnverifiedRefusals() {
+	for _, call := range simulator.recorder.calls {
+		id, response := call.Request.ID, &call.Response
+		isGranted := response.Code == protocol.CodeOK && (isClaim(&call.Request) || response.Grant.Outcome == protocol.OutcomeGranted)
+		if isGranted && simulator.loss.unverifiedRefusals[id] && !simulator.mayHaveForgotten(id, simulator.now) {
+			simulator.reportViolation("id=%q got sold_out, and also %v", id, call)
+		}
+	}
 }

@@ -155,6 +155,7 @@ func (simulator *Simulator) CheckHistory() {
 	if simulator.err != nil {
 		return
 	}
+	simulator.checkUnverifiedRefusals()
 	if simulator.recorder.hasOrders {
 		simulator.checkOrders()
 		return
