@@ -10,3 +10,8 @@ It made that estimate at the start of every settlement, also of the test's repea
 **Fix.** The estimate is made only while a loss is unsettled. The check is unchanged, and passes in seeds 0 to 199.
 
 **Test.** `TestRepeatedSettlementKeepsTheTotalsBalanced`.
+
+## A second error of that bookkeeping
+
+A seed of `TestLossSeeds` reported a false `sold_out` while the shards' rows had every unit allocated. An unanswered deletion of the pool had been lost with its site. The simulator remembered
+that tombstone, and stopped updating the totals of a pool that still sold. It now does so only if a current shard has a tombstone, so such a pool's commits are checked too.

@@ -194,10 +194,11 @@ func (simulator *Simulator) resumeStateChecks() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(simulator.committed.pools)) {
 		pool := simulator.committed.pools[name]
-		pool.totals = PoolTotals{}
+		pool.totals, pool.hasUnknownTotals = PoolTotals{}, false
 		var retiredUnits, retiredCount, countSum int64
 		for _, committed := range simulator.committed.shards {
 			if account := committed.ledger.GetPool(name); account != nil {
+				pool.hasUnknownTotals = pool.hasUnknownTotals || account.IsDeleted() // deletedAt can be that of a lost tombstone.
 				pool.overdraftSites |= account.GetRow().OverdraftSites
 				pool.totals.addCounters(new(account.GetCounters(true)), 1)
 				retiredUnits, retiredCount = retiredUnits+account.GetRow().RetiredUnits, retiredCount+account.GetRow().RetiredCount
@@ -211,7 +212,6 @@ func (simulator *Simulator) resumeStateChecks() {
 		if unallocated := pool.totals.GetUnallocated(); len(pool.deletedAt) == 0 && unallocated > -countSum { // See spec/sold-out.md.
 			simulator.reportViolation("settled pool=%q has countSum=%d, which would prove fewer than unallocated=%d units", name, countSum, unallocated)
 		}
-		pool.hasUnknownTotals = len(pool.deletedAt) > 0
 	}
 	simulator.feed = newFeedConsumer()
 }
