@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
@@ -73,6 +74,15 @@ func (checker *checker) isRepeatedBeforeSettlement(original *call) bool {
 	return checker.events[record.Loss][0].Description == "" && slices.ContainsFunc(checker.calls, func(repeat *call) bool {
 		return repeat.Operation == original.Operation && repeat.Request == original.Request &&
 			checker.getLossEnd(repeat) != 0 && !checker.mayShowLostCommit(repeat)
+	})
+}
+
+// mayHaveLostOpening matches a known issue of the README: until the settlement, a site that was lost within a second of an
+// open or a schedule can refuse new ids of that pool with 423.
+func (checker *checker) mayHaveLostOpening(refusal *call, pool string) bool {
+	return checker.getLossEnd(refusal) != 0 && slices.ContainsFunc(checker.calls, func(opening *call) bool {
+		return (opening.Operation == record.OpenPool || opening.Operation == record.Schedule) && opening.Pool == pool && !opening.IsReplayed &&
+			opening.End >= checker.events[record.Loss][0].Start.Add(-time.Second) && opening.Start <= refusal.End
 	})
 }
 

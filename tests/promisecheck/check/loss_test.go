@@ -105,3 +105,15 @@ func TestLostSaleCallExecutesAgainOnlyBeforeTheSettlement(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveredSiteMayLackOnlyARecentOpen(t *testing.T) {
+	destruction := record.Event{Kind: record.Destruction, Start: convertSeconds(37), End: convertSeconds(37)}
+	for lossStartSeconds, isViolation := range map[float64]bool{35: false, 36: true} {
+		calls := makeCheckoutFixture()
+		calls.addCall("refusal", 38, makeGrant("late", 1, 0), 423, closedBody)
+		report := calls.verifyRecord(testOptions, destruction, record.Event{Kind: record.Loss, Start: convertSeconds(lossStartSeconds), End: convertSeconds(40), Description: "fra"})
+		if (len(report.Violations) > 0) != isViolation {
+			t.Errorf("lossStartSeconds=%v: expected isViolation=%t, got %v", lossStartSeconds, isViolation, report)
+		}
+	}
+}
