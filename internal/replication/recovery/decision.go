@@ -47,6 +47,9 @@ func (s *State) isPollComplete() bool {
 	if failpoint.IsEnabled("poll_one_voter") {
 		haveAllResponded = len(s.Responses) > 0
 	}
+	if s.hasClaimedFence() {
+		return !s.HasRival && s.awaitEvidence()
+	}
 	// Proven voters that are a quorum hold every committed change, so the membership is not a former one.
 	if s.HasPolledQuorum(s.HasProof) {
 		// A forgotten vote or acknowledgement may be known to just one voter. A learner has given none that counts.

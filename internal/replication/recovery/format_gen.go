@@ -3,6 +3,7 @@
 package recovery
 
 import (
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -130,10 +131,133 @@ func (z *Evidence) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Fence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendUint64(o, uint64(z.Fenced))
+	o = msgp.AppendUint64(o, uint64(z.Holder))
+	o = msgp.AppendUint32(o, uint32(z.Arbiter))
+	o = msgp.AppendUint64(o, z.HolderToken)
+	o = msgp.AppendUint64(o, z.ArbiterToken)
+	o = msgp.AppendUint32(o, z.MembershipVersion)
+	o = msgp.AppendUint64(o, z.Term)
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fenced")
+				return
+			}
+			z.Fenced = group.MemberID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
+			z.Holder = group.MemberID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Arbiter")
+				return
+			}
+			z.Arbiter = topology.NodeID(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HolderToken, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HolderToken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ArbiterToken, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ArbiterToken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MembershipVersion, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MembershipVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Last.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Fence) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + z.Last.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *PollResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendUint64(o, z.Term)
 	o, err = z.Last.MarshalMsg(o)
@@ -161,6 +285,16 @@ func (z *PollResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasJoinedCreation)
+	if z.Fence == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Fence.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsFenceHolder)
 	return
 }
 
@@ -290,6 +424,33 @@ func (z *PollResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Fence = nil
+		} else {
+			if z.Fence == nil {
+				z.Fence = new(Fence)
+			}
+			bts, err = z.Fence.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFenceHolder, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFenceHolder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -307,6 +468,12 @@ func (z *PollResponse) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Last.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Evidence.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Pending {
 		s += z.Pending[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
+	if z.Fence == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Fence.Msgsize()
 	}
 	s += msgp.BoolSize
 	return

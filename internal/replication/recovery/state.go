@@ -83,6 +83,11 @@ type State struct {
 	// JoinedVoters have reported the same.
 	JoinedVoters []group.MemberID
 
+	// Fence is this run's, or nil. It is saved with the runs.
+	Fence *Fence
+	// ClaimedToken is the ArbiterToken of the previous run's fence once the arbiter has accepted its claim, and otherwise 0.
+	ClaimedToken uint64
+
 	// WitnessRecords holds the last response of each witness, in any round.
 	WitnessRecords map[topology.NodeID]Evidence
 

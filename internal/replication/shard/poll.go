@@ -79,7 +79,8 @@ func (r *replica) sendWitnessRequest(to topology.NodeID, request witnessMessage)
 
 // respondToPoll describes the log in memory, once that is durable. A leader thus reports, and keeps, every
 // entry that the poller may have acknowledged before its restart.
-func (r *replica) respondToPoll(from group.MemberID, request *pollRequest) {
+func (r *replica) respondToPoll(poll *envelope) {
+	request := poll.PollRequest
 	if r.recovery.Phase <= recovery.PhaseActive && !failpoint.IsEnabled("responder_ignores_pollers_membership") {
 		if r.learnEvidence(recovery.Evidence{Membership: request.Newest}); r.recovery.Phase == recovery.PhaseRetiring {
 			return
@@ -88,7 +89,7 @@ func (r *replica) respondToPoll(from group.MemberID, request *pollRequest) {
 			r.writeLogRecord(nil)
 		}
 	}
-	response := &envelope{To: from, PollResponse: &recovery.PollResponse{
+	response := &envelope{To: poll.From, PollResponse: &recovery.PollResponse{
 		Nonce:         request.Nonce,
 		Term:          r.raft.GetTerm(),
 		Last:          r.raft.GetLast(),
@@ -102,6 +103,8 @@ func (r *replica) respondToPoll(from group.MemberID, request *pollRequest) {
 		Pending:       r.listPendingMemberships(),
 
 		HasJoinedCreation: r.recovery.HasJoinedCreation,
+		Fence:             r.offerHeldFence(poll),
+		IsFenceHolder:     r.recovery.Fence != nil && r.recovery.Fence.Holder == poll.From,
 	}}
 	if failpoint.IsEnabled("poll_response_before_fsync") {
 		r.sendEnvelope(response)
@@ -116,7 +119,8 @@ func (r *replica) receivePollResponse(received *envelope) {
 		return
 	}
 	result := recovery.PollResult{PollResponse: response, ReceivedAt: r.manager.clock}
-	if response.IsProven {
+	// A lost disk may have been the only one to know that the sender had a later run, which skipped the fenced voter.
+	if response.IsProven && (!response.IsFenceHolder || r.recovery.HasLog(r.id)) {
 		result.ProvenRunID = received.RunID
 	}
 	if r.recovery.Phase != recovery.PhaseActive {
@@ -124,6 +128,9 @@ func (r *replica) receivePollResponse(received *envelope) {
 	}
 	r.recordJoinedVoter(received.From, response)
 	r.learnEvidence(response.Evidence)
+	if fence := r.recovery.FindOfferedFence(); fence != nil && fence.ArbiterToken != r.recovery.ClaimedToken {
+		r.sendArbiterRequest(fence.Arbiter, fenceClaim, fence.ArbiterToken)
+	}
 	r.completePollRound()
 }
 

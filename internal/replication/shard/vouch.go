@@ -19,6 +19,11 @@ func (m *ReplicaManager) Vouch(shard topology.ShardID) error {
 		return m.wrapShardError(shard, err)
 	}
 	r.logger.Warn("an operator vouched for this disk", "problem", r.describeProblem())
+	if r.isBlockedByFence() {
+		if r.setFence(nil); r.checkVouch() != nil {
+			return nil // The replica waits for nothing else.
+		}
+	}
 	switch {
 	case !r.recovery.IsRunUnannounced():
 		r.adoptResponses(r.recovery.FindLongestLog(r.recovery.IsResponding))
@@ -50,6 +55,9 @@ func (r *replica) completeVouch() {
 func (r *replica) checkVouch() error {
 	if r.recovery.IsWaiting() && r.manager.isDiskStalled() {
 		return fmt.Errorf("the disk has completed no write for timeout=%v", stallTimeout)
+	}
+	if r.isBlockedByFence() {
+		return nil
 	}
 	return r.recovery.CheckVouch()
 }

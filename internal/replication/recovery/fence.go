@@ -1,0 +1,35 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/replication/group"
+)
+
+// FindOfferedFence returns the fence of this member's previous run, if its holder can stand in for the fenced voter.
+// It can once the arbiter has accepted the claim of the fence's token: see rule 19.
+func (s *State) FindOfferedFence() *Fence {
+	// The former machine of a moved disk keeps a watermark that the fenced voter would accept.
+	if s.IsProven || s.HasMoved || !s.HasLog(s.ID) || slices.ContainsFunc(s.listPolledMemberships(), func(polled group.Membership) bool {
+		return polled.Version != s.Newest.Version
+	}) {
+		return nil
+	}
+	for _, holder := range s.ListPolledVoters() {
+		if !s.isActiveResponder(holder) || s.Responses[holder].Fence == nil {
+			continue
+		}
+		response := s.Responses[holder]
+		// Before the fence, the previous run may have committed entries with the fenced voter.
+		if fence := response.Fence; fence.MembershipVersion == s.Newest.Version && !s.HasResponded(fence.Fenced) &&
+			response.Term >= fence.Term && !response.Last.IsBefore(fence.Last) && s.ReachesEvidence(response.Last) {
+			return fence
+		}
+	}
+	return nil
+}
+
+func (s *State) hasClaimedFence() bool {
+	fence := s.FindOfferedFence()
+	return fence != nil && fence.ArbiterToken == s.ClaimedToken
+}

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// absenceTime exceeds the time after which the other two voters fence one that is down.
+const absenceTime = 20 * time.Second
+
+// newScenarioWithAbsentVoter leaves the voters 0 and 1 with fences against voter 2, whose arbiters are in site 1.
+func newScenarioWithAbsentVoter(t *testing.T, seed uint64) *scenario {
+	scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}}, 9000)
+	scenario.grantAndWaitForReports()
+	scenario.Kill(2)
+	scenario.grantAtShard(0, 1)
+	scenario.RunFor(absenceTime)
+	return scenario
+}
+
+func TestVotersRebootInTurnWhileTheThirdIsDown(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		scenario := newScenarioWithAbsentVoter(t, seed)
+		for _, id := range []topology.NodeID{1, 0, 0, 1} {
+			grant := scenario.grantAtShard(0, 5)
+			scenario.Crash(id)
+			scenario.RunFor(time.Duration(seed) * 5 * time.Second)
+			scenario.Start(id)
+			scenario.WaitForCommits("two voters run on intact disks", scenario.listSiteShards(0)...)
+			scenario.requireNoLoss(0, grant)
+		}
+	})
+}
+
+// The other voter releases the fences during a cut, and the arbiters do while that voter is down.
+func TestFencedVoterReplacesAnotherAtItsReturn(t *testing.T) {
+	t.Parallel()
+	for _, isCut := range []bool{false, true} {
+		scenario := newScenarioWithAbsentVoter(t, 0)
+		if isCut {
+			scenario.Partition(initialVoters)
+			scenario.RunFor(progressDelay)
+		}
+		scenario.Kill(0)
+		scenario.Start(2)
+		scenario.WaitForCommits("two voters have proof", scenario.listSiteShards(0)...)
+	}
+}
+
+// Voter 0 and the arbiters know nothing of the time in which voter 1 could have sold with voter 2.
+func TestFenceBlocksCommitsUntilItsRelease(t *testing.T) {
+	t.Parallel()
+	scenario := newScenarioWithAbsentVoter(t, 0)
+	heal := scenario.Partition([]topology.NodeID{1, 2})
+	scenario.Start(2)
+	scenario.RunFor(5 * time.Second)
+	status, _ := scenario.nodes[1].findReplica(0)
+	scenario.require(!status.HasLeader && status.CanVouch, "status=%+v, expected no leader and CanVouch", status)
+	heal()
+	scenario.Kill(0)
+	scenario.WaitForCommits("the arbiters are reachable", scenario.listSiteShards(0)...)
+}
+
+// Voter 0 still holds the fence that the arbiter has released, and the snapshot of voter 1 still has it.
+func TestReleasedFenceConfirmsNoRestoredVoter(t *testing.T) {
+	t.Parallel()
+	scenario := newScenarioWithAbsentVoter(t, 0)
+	restoreOld, reconnect := scenario.BackUpDisk(1), scenario.Partition(initialVoters[:1])
+	scenario.Start(2)
+	scenario.RunFor(progressDelay)
+	scenario.checkRestoreAfterUnwitnessedGrant(restoreOld, reconnect)
+}
+
+// The first reboot of voter 1 hears both other voters, so nothing claims or releases its fence.
+func TestFenceConfirmsOnlyTheNextRun(t *testing.T) {
+	t.Parallel()
+	scenario := newScenarioWithAbsentVoter(t, 0)
+	restoreOld, heal := scenario.BackUpDisk(1), scenario.Partition(initialVoters)
+	scenario.Crash(1)
+	scenario.Start(2)
+	scenario.RunFor(progressDelay)
+	scenario.Start(1)
+	scenario.RunFor(progressDelay)
+	reconnect := scenario.Partition(initialVoters[:1])
+	scenario.RunFor(progressDelay)
+	heal()
+	scenario.checkRestoreAfterUnwitnessedGrant(restoreOld, reconnect)
+}
+
+// checkRestoreAfterUnwitnessedGrant leaves voter 2, which stops, with the only trace of a grant.
+func (scenario *scenario) checkRestoreAfterUnwitnessedGrant(restoreOld, reconnect func()) {
+	heal := scenario.Partition(initialVoters)
+	grant := scenario.expectSuccess(1, makeGrant(scenario.MakeHomedID(0), 5))
+	scenario.Kill(2)
+	scenario.Crash(1)
+	restoreOld()
+	heal()
+	reconnect()
+	scenario.Start(1)
+	scenario.requireNoLoss(0, grant)
+	scenario.expectStoppedShard(0, "")
+	scenario.Start(2)
+	scenario.WaitForCommits("every voter runs", 0)
+	scenario.requireNoLoss(0, grant)
+}
+
+func (scenario *scenario) expectSuccess(node topology.NodeID, request protocol.Request) *Call {
+	call := scenario.submitOnce(node, request)
+	scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected ok%s", call, scenario.describeReplicas(0))
+	return call
+}
+
+func TestVouchEndsAFenceWithoutHolderAndArbiter(t *testing.T) {
+	t.Parallel()
+	scenario := newScenarioWithAbsentVoter(t, 0)
+	scenario.Partition(initialVoters)
+	scenario.Kill(0)
+	scenario.Start(2)
+	scenario.RunFor(progressDelay)
+	scenario.require(scenario.Vouch(1, 0) == nil, "the vouch was refused%s", scenario.describeReplicas(0))
+	scenario.WaitForCommits("an operator has vouched", 0)
+}
