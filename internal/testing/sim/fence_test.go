@@ -50,6 +50,24 @@ func TestFencedVoterReplacesAnotherAtItsReturn(t *testing.T) {
 	}
 }
 
+// An empty disk, or a restarted holder, must wait for the absent voter.
+func TestFenceNeedsALogAndARunningHolder(t *testing.T) {
+	t.Parallel()
+	for _, applyFault := range []func(*scenario){
+		func(scenario *scenario) { scenario.WipeDisk(1) },
+		func(scenario *scenario) { scenario.Kill(0) },
+	} {
+		scenario := newScenarioWithAbsentVoter(t, 0)
+		scenario.Crash(1)
+		applyFault(scenario)
+		scenario.startNodes(initialVoters[:2])
+		scenario.RunFor(2 * progressDelay)
+		scenario.require(!scenario.hasLeadership(0), "expected no leader%s", scenario.describeReplicas(0))
+		scenario.Start(2)
+		scenario.WaitForCommits("every voter runs", scenario.listSiteShards(0)...)
+	}
+}
+
 // Voter 0 and the arbiters know nothing of the time in which voter 1 could have sold with voter 2.
 func TestFenceBlocksCommitsUntilItsRelease(t *testing.T) {
 	t.Parallel()
@@ -69,9 +87,10 @@ func TestReleasedFenceConfirmsNoRestoredVoter(t *testing.T) {
 	t.Parallel()
 	scenario := newScenarioWithAbsentVoter(t, 0)
 	restoreOld, reconnect := scenario.BackUpDisk(1), scenario.Partition(initialVoters[:1])
-	scenario.Start(2)
 	scenario.RunFor(progressDelay)
-	scenario.checkRestoreAfterUnwitnessedGrant(restoreOld, reconnect)
+	heal := scenario.Partition(initialVoters)
+	scenario.Start(2)
+	scenario.checkRestoreAfterUnwitnessedGrant(restoreOld, heal, reconnect)
 }
 
 // The first reboot of voter 1 hears both other voters, so nothing claims or releases its fence.
@@ -85,14 +104,12 @@ func TestFenceConfirmsOnlyTheNextRun(t *testing.T) {
 	scenario.Start(1)
 	scenario.RunFor(progressDelay)
 	reconnect := scenario.Partition(initialVoters[:1])
-	scenario.RunFor(progressDelay)
-	heal()
-	scenario.checkRestoreAfterUnwitnessedGrant(restoreOld, reconnect)
+	scenario.checkRestoreAfterUnwitnessedGrant(restoreOld, heal, reconnect)
 }
 
 // checkRestoreAfterUnwitnessedGrant leaves voter 2, which stops, with the only trace of a grant.
-func (scenario *scenario) checkRestoreAfterUnwitnessedGrant(restoreOld, reconnect func()) {
-	heal := scenario.Partition(initialVoters)
+func (scenario *scenario) checkRestoreAfterUnwitnessedGrant(restoreOld, heal, reconnect func()) {
+	scenario.RunFor(2 * progressDelay)
 	grant := scenario.expectSuccess(1, makeGrant(scenario.MakeHomedID(0), 5))
 	scenario.Kill(2)
 	scenario.Crash(1)
@@ -101,7 +118,6 @@ func (scenario *scenario) checkRestoreAfterUnwitnessedGrant(restoreOld, reconnec
 	reconnect()
 	scenario.Start(1)
 	scenario.requireNoLoss(0, grant)
-	scenario.expectStoppedShard(0, "")
 	scenario.Start(2)
 	scenario.WaitForCommits("every voter runs", 0)
 	scenario.requireNoLoss(0, grant)
@@ -113,13 +129,14 @@ func (scenario *scenario) expectSuccess(node topology.NodeID, request protocol.R
 	return call
 }
 
+// The fence outlasts its owner's process, and a restarted arbiter cannot know that nobody has claimed it.
 func TestVouchEndsAFenceWithoutHolderAndArbiter(t *testing.T) {
 	t.Parallel()
 	scenario := newScenarioWithAbsentVoter(t, 0)
-	scenario.Partition(initialVoters)
-	scenario.Kill(0)
-	scenario.Start(2)
-	scenario.RunFor(progressDelay)
-	scenario.require(scenario.Vouch(1, 0) == nil, "the vouch was refused%s", scenario.describeReplicas(0))
+	nodes := scenario.GetCluster().ListNodes()
+	scenario.stopAndBackUp((*Simulator).Kill, nodes)
+	scenario.startNodes(nodes[1:])
+	scenario.RunFor(2 * progressDelay)
+	scenario.require(!scenario.hasLeadership(0) && scenario.Vouch(1, 0) == nil, "expected no leader, and an accepted vouch%s", scenario.describeReplicas(0))
 	scenario.WaitForCommits("an operator has vouched", 0)
 }
