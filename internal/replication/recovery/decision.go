@@ -52,6 +52,9 @@ func (s *State) isPollComplete() bool {
 	}
 	// Proven voters that are a quorum hold every committed change, so the membership is not a former one.
 	if s.HasPolledQuorum(s.HasProof) {
+		if s.completesWitnessQuorum() {
+			s.beginWitnessTimeout() // It would otherwise begin only once that of the incoming voters has ended.
+		}
 		// A forgotten vote or acknowledgement may be known to just one voter. A learner has given none that counts.
 		isVoter := slices.ContainsFunc(s.listPolledMemberships(), func(polled group.Membership) bool { return polled.HasVoter(s.ID) })
 		return (haveAllResponded || s.IsProven || !isVoter) && (s.HasPolledQuorum(s.isActiveResponder) || (s.areProofsConfirmed() && s.awaitEvidence()))
@@ -86,7 +89,7 @@ func (s *State) areProofsConfirmed() bool {
 // A node's replicas share a disk, so evidence against one applies to all. A shard that was idle since a backup could
 // serve on it, but would then lose those writes when the latest directories return for a halted one.
 func (s *State) awaitEvidence() (mayResume bool) {
-	s.WitnessDeadline = cmp.Or(s.WitnessDeadline, s.Replica.GetClock()+WitnessTimeout)
+	s.beginWitnessTimeout()
 	if failpoint.IsEnabled("witnesses_not_awaited") {
 		return true
 	}
@@ -94,6 +97,23 @@ func (s *State) awaitEvidence() (mayResume bool) {
 		return (other != s && other.mayHalt()) || ((other == s || other.Phase == PhasePolling) && !other.haveAllWitnessesResponded())
 	}
 	return s.FindHaltedNeighbor() == nil && (s.Replica.GetClock() >= s.WitnessDeadline || !slices.ContainsFunc(s.Replica.ListNodeStates(), isWaiting))
+}
+
+func (s *State) beginWitnessTimeout() {
+	s.WitnessDeadline = cmp.Or(s.WitnessDeadline, s.Replica.GetClock()+WitnessTimeout)
+}
+
+// completesWitnessQuorum reports whether this is an outgoing voter with which the incoming ones have a read quorum.
+func (s *State) completesWitnessQuorum() bool {
+	self := s.ID.GetNode()
+	if !s.IsProven || !s.Newest.HasVoter(s.ID) || slices.Contains(s.Newest.Voters, s.ID) || s.isDrained(self) ||
+		!slices.Contains(SelectLocalWitnesses(s.Replica.GetCluster(), s.Shard), self) {
+		return false
+	}
+	witnesses := s.SelectIndependentWitnesses(s.Newest.Voters)
+	witnesses.Local = append(witnesses.Local, self)
+	return witnesses.HasReadQuorum(func(id topology.NodeID) bool { return id == self || s.WitnessHasRecord[id] },
+		func(id topology.NodeID) bool { return id == self || s.HasWitnessResponded(id) })
 }
 
 // haveAllWitnessesResponded ignores the voters, so that one which is down does not delay the other two.
