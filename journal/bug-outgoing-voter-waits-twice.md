@@ -1,6 +1,6 @@
 # An outgoing voter waits for a second witness timeout
 
-**Found by** simulator seed 9101856 on `badc6702`, and diagnosed by a model. It is open, and loses nothing.
+**Found by** simulator seed 9101856 on `badc6702`, and diagnosed by a model. It lost nothing.
 
 **Symptom.** Every node of a single site was killed while a shard's membership was joint. One host, with a voter of both sets and a witness, stayed down. The shard committed nothing for the promised 2 s.
 
@@ -9,7 +9,7 @@ It is no witness of itself, so only one of its two witnesses responds, and `areP
 
 **It is no regression.** The directed scenario elects a leader after 2.24 s, on both `121a5fa5` and `badc6702`.
 
-**Why it is open.** An earlier start of the timeout could let it expire during a cut. The first witnesses to respond after the heal would then suffice, although another has the only later record.
-Counting the voter's own witness record, or skipping the timeout after another voter's poll, changes the rules of recovery. Neither was tried or modelled.
+**Fix.** The outgoing voter begins its timeout once the witnesses that have responded are a read quorum together with itself, which is when the incoming voters begin theirs. What it needs to end its poll is unchanged.
+Beginning at the start of the poll was rejected: the timeout could expire during a cut, and the first witnesses to respond after the heal would suffice, although another has the only later record.
 
-**Test.** `TestKnownBugOutgoingVoterWaitsForASecondWitnessTimeout` is expected to fail.
+**Test.** `TestOutgoingVoterWaitsForOneWitnessTimeout` fails without the fix.

@@ -1,0 +1,35 @@
+# A reboot stopped a shard whose third voter had long been down
+
+**Found by** a model that tested the running system. It stayed a [known stall](bug-necessary-stalls.md) for several releases. **It is fixed only where the shard has a witness.**
+
+**Symptom.** Voter 2 has been down for 20 s, and voter 1 reboots on its intact disk. The shard's ids get `503` until 2 returns or an operator vouches.
+
+**Cause.** Voter 0 cannot exclude that 2 returned while 0 was paused, committed with 1 and stopped again, and that 1 is now on a snapshot.
+
+**Fix.** Rule 19 of [recovery](../spec/recovery.md). Once a voter has been absent for 15 s, each of the others *fences* it: it ignores that voter's Raft messages until either the other voter (the *holder*) or one witness (the *arbiter*) has
+released the fence. A rebooted voter gets its fence from the holder, and claims it at the arbiter. If neither has released it, every commit since has included the holder, so the absent voter knows nothing more.
+Holder and arbiter keep their tokens only in memory, so no restored disk can undo a release. No timeout affects safety. On real processes the reproduction granted 0.56 s after the start, and nothing for 20 s before.
+
+**Rejected designs,** by argument:
+
+| Design | Defect |
+| --- | --- |
+| Commit the absence, so that 2 can rejoin only through both others | If 0 then dies and 2 returns with its proof, two intact voters wait, where they used to serve. The arbiter exists to release the fence then |
+| Save the return of 2 in the witnesses' records | Witnesses on snapshots forget it, so one restored voter beside restored witnesses loses a grant that 2 has |
+| A lease between 0 and 1 | A hidden suspend would lose grants, and a reboot can outlast any lease |
+| A record of a clean stop on the disk | A backup of a stopped node has it too, and a power loss leaves none |
+| A restarted arbiter releases any token | It may have accepted a claim. A former machine of 1 could then commit with 2, which has not heard of the later run (`bug_restarted_arbiter_releases`) |
+
+**Cost.** There is one new stall. The fenced voter returns with its proof while the holder is down, and the arbiter became unreachable or restarted within about a second of the holder's failure, or while the owner was down too.
+With more time between the two, the owner gets a release from whichever is left. The same holds if the holder is back on an empty or marked disk. It ends when the holder starts or the arbiter is reachable, or by a vouch.
+A vouch that ends a fence leaves it claimable if holder and arbiter were only cut off, so a later rollback of that voter is then noticed only by the witnesses.
+While a voter is absent, each of the others sends ten small requests a second. The rule needs cluster version 9.
+
+**What remains.**
+
+- In the first 15 s of an absence the two executions above are still the same. A shorter time would fence at every ordinary restart, and make the new stall common.
+- A cluster whose only nodes are the three voters has no arbiter. There, either 1 and 2 may commit without 0, or 0 and 1 may resume without 2: with both, the first execution followed by a restore of 1 loses a grant. The release's choice stays.
+- The skip is refused for a disk that is empty, marked or moved, and after a restart of the holder or the arbiter, or a second reboot before the first has recovered.
+
+**Tests.** `TestVotersRebootInTurnWhileTheThirdIsDown` is the first case. `fence_test.go` has one test for each failpoint, and `spec/fence.pml` is the model.
+`TestKnownBugRebootWhileAVoterIsDown` and `TestKnownBugFenceOutlastsItsHolderAndArbiter` are expected to fail.
