@@ -18,4 +18,7 @@ The stopped shard lost its leader before it had reported again. This is the docu
 In both seeds another rollback came between a move and its reversal, so the oracle did not count the reversal as a rollback. Both seeds passed in an experiment that counted every restore as one.
 That would also permit stalls after a directory is set aside, so the oracle is unchanged, and other seeds can fail in this way.
 
+**An attempt.** Without the rule, the directed test passes. But `TestWitnessThatLagsBesideARestoredVoterMayBeRestoredToo` then loses a grant: its node 2 lags because it is restored too, and the running nodes have the same disks in both tests.
+Knowing that the other node is old does not clear this one either, since nodes are restored together.
+
 **Test.** `TestKnownBugIntactWitnessThatLagsBesideARestoredVoterConfirmsNothing` is expected to fail.

@@ -20,6 +20,8 @@ The leader used to leave the joint membership at its next tick, up to 100 ms lat
 Before the joint entry commits, two failed voters look like a partitioned majority. Afterwards the new voters could continue, if a replica applied the leaving entry when it appends it.
 That departs from the Raft library and needs a new model, so the window of one commit remains (`TestKnownBugSecondFailureDuringAJointMembership`).
 
+No protocol can close it. Until the second voter has acknowledged some message of the swap, it and the first may be a cut-off majority that still sells. So a failure before that message stops the shard, and a rule can only move that instant by one commit.
+
 On real processes, a script that kills the second voter as soon as the promotion is logged usually misses that window. On a saturated machine it hit it, and the shard stalled.
 
 ## A replacement beside stopped witnesses
@@ -27,7 +29,10 @@ On real processes, a script that kills the second voter as soon as the promotion
 A model that tested the core killed two witnesses and then a voter, in a single site of seven nodes. The joint membership never ended, and the next reboot stopped the shard. The documents said that it lasts milliseconds.
 
 Only two of four witnesses can save it. If the leader left it anyway, the former voters could start on old disks, and the witnesses that had been down would confirm them:
-`bug_minority_of_witnesses` in `spec/membership.pml` forms a second group. Running nodes cannot stand in, because former voters know only the witnesses of the configuration. No fix was built.
+`bug_minority_of_witnesses` in `spec/membership.pml` forms a second group. Running nodes cannot stand in, because former voters know only the witnesses of the configuration.
+Exactly half would still meet every read quorum of four. But after the drain of one of those two, the two that had been down are a read quorum of the remaining three, where a majority tolerates one drain. So that was not built.
+
+The reboot no longer stops the shard, because the outgoing voter is [fenced](bug-reboot-beside-an-absent-voter.md) (`TestVoterRebootsWhileAReplacementWaitsForStoppedWitnesses`). A second voter that stays down still does.
 A drain removes the dead witnesses from that set (`TestDrainOfStoppedWitnessesEndsAReplacement`). `TestKnownBugReplacementWaitsForStoppedWitnesses` shows the stall.
 
 ## The only witness has a damaged WAL

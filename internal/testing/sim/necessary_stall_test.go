@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -128,4 +129,64 @@ func (scenario *scenario) drainLocalWitnessesDuringOutage() {
 	scenario.Drain(6)
 	scenario.Kill(5)
 	scenario.startNodes(initialVoters)
+}
+
+// The running nodes see what they would after a power loss beside a witness that has long been dead, whatever they
+// have recorded of that. See journal/bug-restored-witnesses-outvote-an-intact-one.md.
+func TestLongAbsentWitnessCanHoldTheOnlyRecord(t *testing.T) {
+	t.Parallel()
+	for _, witness := range []topology.NodeID{3, topology.MakeNodeID(1, 2)} {
+		scenario := newRollbackScenario(t, 4, 3)
+		scenario.Kill(witness)
+		scenario.RunFor(time.Minute)
+		restoreOld, heal := scenario.BackUpDisks(initialVoters), scenario.Partition(append(slices.Clone(initialVoters), witness))
+		scenario.Start(witness)
+		grant := scenario.grantAtShard(0, 5)
+		scenario.RunFor(witnessDelay)
+		scenario.stopAndBackUp((*Simulator).Crash, append(slices.Clone(initialVoters), witness))
+		restoreOld()
+		heal()
+		scenario.startNodes(initialVoters)
+		scenario.requireWaitForNodes(grant, witness)
+	}
+}
+
+// Node 3 is paused during its drain and the sale, so its process has run throughout, as in the promise check's
+// random-single-site. See journal/bug-drained-local-records.md.
+func TestDrainedNodeThatNeverStoppedConfirmsNoRestoredVoters(t *testing.T) {
+	t.Parallel()
+	scenario := newRollbackScenario(t, 5)
+	restoreOld := scenario.BackUpDisks(initialVoters)
+	scenario.Pause(3)
+	heal := scenario.Partition([]topology.NodeID{3})
+	scenario.Drain(3)
+	grant := scenario.grantAtShard(0, 5)
+	scenario.stopAndBackUp((*Simulator).Crash, []topology.NodeID{0, 1, 2, 4})
+	restoreOld()
+	scenario.WipeDisk(4)
+	heal()
+	scenario.Resume(3)
+	scenario.startNodes([]topology.NodeID{0, 1, 2, 4})
+	scenario.requireNoLoss(0, grant)
+	scenario.expectStoppedShard(0, "have no record of this shard")
+}
+
+// The twin of TestKnownBugIntactWitnessThatLagsBesideARestoredVoterConfirmsNothing: node 2 lags in shard 1 because it is restored too.
+func TestWitnessThatLagsBesideARestoredVoterMayBeRestoredToo(t *testing.T) {
+	t.Parallel()
+	scenario := newRollbackScenario(t, 5)
+	restoredNodes := []topology.NodeID{0, 2, 3, 4}
+	restoreOld := scenario.BackUpDisks(restoredNodes)
+	scenario.grantAtShard(1, 5)
+	heal := scenario.Partition([]topology.NodeID{1})
+	grant := scenario.expectSuccess(4, protocol.Request{Operation: protocol.OperationGrant, ID: scenario.MakeHomedID(4), Pool: showPool, Quantity: 1})
+	scenario.RunFor(witnessDelay)
+	scenario.stopAndBackUp((*Simulator).Crash, restoredNodes)
+	restoreOld()
+	heal()
+	scenario.startNodes([]topology.NodeID{2, 3})
+	scenario.RunFor(progressDelay)
+	scenario.startNodes([]topology.NodeID{0, 4})
+	scenario.requireNoLoss(4, grant)
+	scenario.expectStoppedShard(4, "have no record of this shard")
 }
