@@ -20,11 +20,10 @@ func (m *ReplicaManager) Vouch(shard topology.ShardID) error {
 	}
 	r.logger.Warn("an operator vouched for this disk", "problem", r.describeProblem())
 	if r.isBlockedByFence() {
-		if r.setFence(nil); r.checkVouch() != nil {
-			return nil // The replica waits for nothing else.
-		}
+		r.setFence(nil)
 	}
 	switch {
+	case r.recovery.CheckVouch() != nil: // The vouch was only for the fence.
 	case !r.recovery.IsRunUnannounced():
 		r.adoptResponses(r.recovery.FindLongestLog(r.recovery.IsResponding))
 	case r.recovery.VouchDeadline == 0:
