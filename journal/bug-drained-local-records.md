@@ -33,6 +33,6 @@ A remote witness can pass its record on, because a restore of the shard's site d
 Seed 6004746 fails with the same status: two voters had rebooted, and the only undrained witness was new. The oracle does not permit that stall, and was not widened for it.
 
 **The promise check's `random-single-site` reaches this stall with seeds 2 and 4.** In both, one of a shard's two witnesses is drained, the other is restored or wiped, and all voters restart or reboot.
-A third attempt counted a drained node's record once every undrained witness had responded. Limiting that to a node that was never switched off does not help: in `TestDrainedNodeThatNeverStoppedConfirmsNoRestoredVoters` it is
+A third attempt counted a drained node's record once every undrained witness had responded, and both seeds passed. Limiting that to a node that was never switched off does not help: in `TestDrainedNodeThatNeverStoppedConfirmsNoRestoredVoters` it is
 only paused during its drain and a sale, as in seed 4, and the attempt loses that sale. Nothing that the voters save can tell the two apart, since they are rolled back, and the shard must sell while a drained node is unreachable.
 So every rule that resumes there loses a grant in an execution in which the shard stops today. The check is unchanged, and those seeds still fail.

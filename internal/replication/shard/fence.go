@@ -241,8 +241,8 @@ func (r *replica) offerHeldFence(poll *envelope) *recovery.Fence {
 // isBlockedByFence reports whether the fenced voter has returned, and neither the holder nor the arbiter releases the fence.
 func (r *replica) isBlockedByFence() bool {
 	fence := r.recovery.Fence
-	return fence != nil && r.recovery.Phase <= recovery.PhaseActive && r.raft.GetLeader() == 0 && r.hasReceivedWithin(fence.Fenced, fenceTimeout) &&
-		r.manager.clock-r.fencing.holderResponseAt >= fenceTimeout
+	return fence != nil && (r.recovery.Phase == recovery.PhaseActive || r.recovery.CheckVouch() == nil) && r.raft.GetLeader() == 0 &&
+		r.hasReceivedWithin(fence.Fenced, fenceTimeout) && r.manager.clock-r.fencing.holderResponseAt >= fenceTimeout
 }
 
 func (r *replica) describeFenceWait() string {

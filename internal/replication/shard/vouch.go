@@ -23,7 +23,7 @@ func (m *ReplicaManager) Vouch(shard topology.ShardID) error {
 		r.setFence(nil)
 	}
 	switch {
-	case r.recovery.CheckVouch() != nil: // The vouch was only for the fence.
+	case !r.recovery.IsWaiting(): // The vouch was only for the fence.
 	case !r.recovery.IsRunUnannounced():
 		r.adoptResponses(r.recovery.FindLongestLog(r.recovery.IsResponding))
 	case r.recovery.VouchDeadline == 0:
