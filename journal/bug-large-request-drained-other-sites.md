@@ -9,6 +9,10 @@ reported a rate, which one request does not have.
 
 **Fix.** A transfer for a waiting request also schedules the restore, or a placed pool's rounds. The request to every site is unchanged, since it bounds the wait by one round trip.
 
-**Cost.** One restore per donor, 3 s after its last such transfer. The timer is volatile, so a donor whose leader changes in those 3 s does not restore; nor does one that is cut off then, unless the pool is placed.
+**Cost.** One restore per donor, 3 s after its last such transfer. A donor that is cut off then lost its restore at first. It now postpones it until another site has responded, which can cost a probe and half a second.
+Asking whether a site is reachable did not work: an idle link counts as reachable until something is sent on it.
 
-**Test.** `TestSitesRegainUnitsAfterOneLargeRequest`.
+**Still open.** The timer is volatile, so a donor whose leader changes in those 3 s does not restore. A new leader cannot tell a drained site from one that its creation's weights or demand left with little,
+so a fix needs a stored row for every donation.
+
+**Test.** `TestSitesRegainUnitsAfterOneLargeRequest`, `TestDonorRegainsUnitsAfterACutFollowsALargeRequest`; for the open part, `TestKnownBugDonorStaysDrainedAfterALeaderChangeFollowsALargeRequest`.

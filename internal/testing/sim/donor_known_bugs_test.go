@@ -9,30 +9,34 @@ import (
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
-// See journal/bug-large-request-drained-other-sites.md.
-func TestKnownBugDonorStaysDrainedAfterAFaultFollowsALargeRequest(t *testing.T) {
+const donorSite = 1
+
+// checkDonorRegainsUnits applies a fault between a donation for a large request and the donor's restore.
+func checkDonorRegainsUnits(t *testing.T, applyFault func(*scenario)) {
+	const limit, quantity, siteCount = 60000, 24000, 5
+	scenario := newScenario(t, Config{ShardCounts: slices.Repeat([]int{3}, siteCount)}, limit)
+	scenario.RunFor(placementTimeout)
+	scenario.expectCode(protocol.CodeOK, 0, makeAdjustment(scenario.MakeID(0), -quantity))
+	scenario.RunFor(time.Second)
+	applyFault(scenario)
+	scenario.RunFor(placementTimeout)
+	scenario.Heal()
+	scenario.RunFor(2 * placementTimeout)
+	units, reserve := scenario.listSiteUnits(), scenario.GetTotals(showPool).GetUnallocated()/siteCount/10
+	scenario.require(units[donorSite] >= reserve, "the donor is drained: siteUnits=%v, expected at least reserve=%d at donorSite=%d", units, reserve, donorSite)
+}
+
+func TestDonorRegainsUnitsAfterACutFollowsALargeRequest(t *testing.T) {
 	t.Parallel()
-	const limit, quantity, siteCount, donorSite = 60000, 24000, 5, 1
-	for name, applyFault := range map[string]func(*scenario){
-		"leader change": func(scenario *scenario) {
+	checkDonorRegainsUnits(t, func(scenario *scenario) { scenario.Partition(scenario.ListSiteNodes(donorSite)) })
+}
+
+// See journal/bug-large-request-drained-other-sites.md.
+func TestKnownBugDonorStaysDrainedAfterALeaderChangeFollowsALargeRequest(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the donor is drained", func(t *testing.T) {
+		checkDonorRegainsUnits(t, func(scenario *scenario) {
 			scenario.Kill(scenario.GetLeader(scenario.cluster.GetBroker(showPool, donorSite)))
-		},
-		"cut": func(scenario *scenario) { scenario.Partition(scenario.ListSiteNodes(donorSite)) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			knownbug.ExpectFailure(t, "the donor is drained", func(t *testing.T) {
-				scenario := newScenario(t, Config{ShardCounts: slices.Repeat([]int{3}, siteCount)}, limit)
-				scenario.RunFor(placementTimeout)
-				scenario.expectCode(protocol.CodeOK, 0, makeAdjustment(scenario.MakeID(0), -quantity))
-				scenario.RunFor(time.Second)
-				applyFault(scenario)
-				scenario.RunFor(placementTimeout)
-				scenario.Heal()
-				scenario.RunFor(2 * placementTimeout)
-				units, reserve := scenario.listSiteUnits(), scenario.GetTotals(showPool).GetUnallocated()/siteCount/10
-				scenario.require(units[donorSite] >= reserve, "the donor is drained: siteUnits=%v, expected at least reserve=%d at donorSite=%d", units, reserve, donorSite)
-			})
 		})
-	}
+	})
 }
