@@ -11,3 +11,10 @@
 **Cost.** One more request at a consumer's start.
 
 **Test.** `TestLongPollNamesItsSiteAndPosition`. The balancers' rule has no test.
+
+## The proxy's fix dropped an event
+
+**Found by** a model that tested the proxy, on real processes. No release has this fault.
+
+A node finds the end of the feed and then reads on, so the page that resolves `now` can have an event. The proxy kept only that page's cursor: 20 of 20 consumers of a remote site
+missed one of a cart's two events. It now responds with such a page, as the Go client does. **Test.** `TestLongPollReturnsTheEventsThatItsFirstReadFound`.

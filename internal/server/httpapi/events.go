@@ -56,8 +56,11 @@ func (server *Server) handleEvents(exchange *Exchange) {
 		eventID = strconv.AppendUint(append(eventID, ':'), event.Position, 10)
 		document.Events[index] = convertEvent(string(eventID), event.Event)
 	}
-	exchange.writeDocument(document)
+	exchange.WriteEventPage(document)
 }
+
+// WriteEventPage responds with page.
+func (exchange *Exchange) WriteEventPage(page api.EventPage) { exchange.writeDocument(page) }
 
 func (server *Server) parseEventQuery(exchange *Exchange) (query eventfeed.Query, siteErr error) {
 	query = eventfeed.Query{SiteIndex: server.backend.GetNodeID().GetSiteIndex(), Cursor: exchange.query.Get("cursor")}

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -48,4 +49,20 @@ func TestLongPollNamesItsSiteAndPosition(t *testing.T) {
 	if query := <-polls; query.Get("cursor") != "end" || query.Get("site") != "fra" {
 		t.Errorf("the client sent query=%v, expected cursor=end and site=fra", query)
 	}
+}
+
+// A node reads the feed after it has found its end, so even the first page of cursor=now can have events.
+func TestLongPollReturnsTheEventsThatItsFirstReadFound(t *testing.T) {
+	node := startNode(t, nil, apitest.RespondWithSuccess)
+	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(node.baseURL, "http://")})
+	balancer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/v1/events" {
+			forwarder.ServeHTTP(writer, request)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		_, _ = fmt.Fprintf(writer, `{"events":[{"id":"after-%s"}],"next_cursor":"first","complete":true}`, url.QueryEscape(request.URL.Query().Get("cursor")))
+	}))
+	t.Cleanup(balancer.Close)
+	startProxy(t, Config{Endpoints: []string{balancer.URL}}).sendCall("GET /v1/events?cursor=now&wait_ms=5000", "").AssertContains(t, http.StatusOK, "after-now")
 }

@@ -31,31 +31,35 @@ func (relay *relay) handleEvents(exchange *httpapi.Exchange, route *httpapi.Rout
 		exchange.GetRequestCtx().SetConnectionClose() // Refused readers must not fill the connection limit either.
 		return
 	}
-	if err := relay.resolveEventQuery(exchange, upstream); err != nil {
+	switch page, err := relay.resolveEventQuery(exchange, upstream); {
+	case err != nil:
 		exchange.WriteResult(relay.convertUpstreamError(convertClientError(err)))
-		return
+	case len(page.Events) > 0:
+		exchange.WriteEventPage(page)
+	default:
+		relay.relayRequest(exchange, route, upstream)
 	}
-	relay.relayRequest(exchange, route, upstream)
 }
 
 // resolveEventQuery replaces what each node would resolve in its own way, since the request can move to another.
-func (relay *relay) resolveEventQuery(exchange *httpapi.Exchange, upstream *upstream) error {
+// It returns the page that it has read for that, whose events precede the new cursor.
+func (relay *relay) resolveEventQuery(exchange *httpapi.Exchange, upstream *upstream) (api.EventPage, error) {
 	connected, query := upstream.client.Load(), exchange.GetQuery()
 	ctx, cancel := context.WithTimeout(relay.lifetime, relayTimeout)
 	defer cancel()
 	if !query.Has("site") {
 		site, err := upstream.waitForPreferredSite(ctx)
 		if err != nil {
-			return err
+			return api.EventPage{}, err
 		}
 		query.Set("site", site)
 	}
 	if waitTime, _ := exchange.ParseWaitTime(); waitTime == 0 || query.Get("cursor") != api.CursorNow {
-		return nil
+		return api.EventPage{}, nil
 	}
 	page, err := connected.ReadEvents(ctx, client.EventQuery{Site: query.Get("site"), Cursor: api.CursorNow, Limit: 1})
 	query.Set("cursor", page.NextCursor)
-	return err
+	return page, err
 }
 
 // watchCaller calls handleClose once the caller has closed socket, unless stop is called first. A node can tell that a
