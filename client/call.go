@@ -37,6 +37,8 @@ type call struct {
 	baseURL string
 	// minTimeout replaces minCallTimeout for a call that waits for every site.
 	minTimeout time.Duration
+	// recordProgress, unless it is nil, is called whenever a part of the response's body has arrived.
+	recordProgress func()
 }
 
 // formatTarget returns the path and query of a call on the pool or grant name. A name that a proxy
@@ -83,8 +85,14 @@ func (client *Client) retryHTTP(ctx context.Context, isRead bool, baseURL, path 
 
 func (client *Client) executeCall(ctx context.Context, call call) (result callResult, err error) {
 	err = client.retryHTTP(ctx, call.method == http.MethodGet, call.baseURL, call.path, func(requestContext context.Context, baseURL string, attemptCount int) (_ bool, err error) {
-		attemptContext, cancel := context.WithTimeout(requestContext, getWaitTime(call.path)+doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount))
+		attemptContext, cancelWithCause := context.WithCancelCause(requestContext)
+		cancel := func() { cancelWithCause(nil) }
 		defer cancel()
+		// Only silence ends an attempt: a large page on a slow link would time out in every one.
+		timeout := doubleUpTo(max(call.minTimeout, minCallTimeout), maxCallTimeout, attemptCount)
+		timer := time.AfterFunc(getWaitTime(call.path)+timeout, func() { cancelWithCause(context.DeadlineExceeded) })
+		defer timer.Stop()
+		call.recordProgress = func() { timer.Reset(timeout) }
 		defer context.AfterFunc(client.lifetime, cancel)()
 		if call.minTimeout > 0 {
 			defer client.startProbes(ctx, baseURL, getWaitTime(call.path), attemptCount, cancel)()
@@ -112,12 +120,26 @@ func (client *Client) exchangeJSON(ctx context.Context, baseURL string, call cal
 		return callResult{}, err
 	}
 	defer response.Body.Close()
+	if call.recordProgress != nil {
+		response.Body = progressBody{response.Body, call.recordProgress}
+	}
 	if call.output != nil {
 		if err := decodeDocument(response, call.output); err != nil {
 			return callResult{}, err
 		}
 	}
 	return callResult{baseURL, response.StatusCode, response.Header}, nil
+}
+
+// progressBody calls recordProgress after each read.
+type progressBody struct {
+	io.ReadCloser
+	recordProgress func()
+}
+
+func (body progressBody) Read(buffer []byte) (int, error) {
+	defer body.recordProgress()
+	return body.ReadCloser.Read(buffer)
 }
 
 // SendRequest sends any call of the HTTP API to a node, with the client's token. target is the path and query.
