@@ -35,13 +35,6 @@ type versionGate struct {
 // openVersionGate fails if the directory may hold a format outside supported. It writes nothing.
 func openVersionGate(fs disk.FS, logger *slog.Logger, supported protocol.VersionRange) (*versionGate, error) {
 	gate := &versionGate{fs: fs, logger: logger, supported: supported, initial: supported.Min}
-	names, err := fs.List()
-	if err != nil {
-		return nil, err
-	}
-	if len(names) == 0 {
-		gate.initial = supported.Max // A new cluster has no earlier build to roll back to.
-	}
 	switch stored, err := storage.ReadAtomicFile(fs, clusterVersionFileName); {
 	case errors.Is(err, os.ErrNotExist):
 	case err != nil && !errors.Is(err, storage.ErrCorrupt):

@@ -8,7 +8,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
@@ -51,25 +50,36 @@ func TestBuildWithoutTheSavedVersionRefusesToStart(t *testing.T) {
 	}
 }
 
+// TestStoredDirectoriesOpen checks the directories from before the version file.
 func TestOnlyANewClusterStartsAtTheHighestVersion(t *testing.T) {
+	supported := protocol.SupportedVersions
 	for name, test := range map[string]struct {
-		hasData               bool
+		startCount            int
 		peerVersion, expected protocol.Version
 	}{
-		"new cluster":                    {expected: 6},
-		"wiped node during an upgrade":   {peerVersion: 4, expected: 4},
-		"directory from before the file": {hasData: true, expected: 4},
+		"new cluster":                    {startCount: 1, expected: supported.Max},
+		"restarted before its bootstrap": {startCount: 2, expected: supported.Max},
+		"wiped node during an upgrade":   {startCount: 1, peerVersion: supported.Min, expected: supported.Min},
 	} {
 		fs := disk.NewMemoryFS()
-		if test.hasData {
-			if err := storage.WriteAtomicFile(fs, "identity", nil); err != nil {
+		for startIndex := range test.startCount {
+			executor := &disk.QueueExecutor{}
+			engine, err := New(Config{
+				FS: fs, Cluster: apitest.NewCluster(3, "fra"), Logger: slog.New(slog.DiscardHandler), Executor: executor, Random: rand.New(rand.NewPCG(1, 1)),
+			})
+			if err != nil {
 				t.Fatal(err)
 			}
-		}
-		gate := openTestGate(t, fs)
-		gate.admitVersion(test.peerVersion)
-		if gate.initializeVersion(); gate.getVersion() != test.expected {
-			t.Errorf("%s: version=%d, expected %d", name, gate.getVersion(), test.expected)
+			if startIndex == test.startCount-1 {
+				engine.versionGate.admitVersion(test.peerVersion)
+				if engine.initializeClusterVersion(); engine.GetClusterVersion() != test.expected {
+					t.Errorf("%s: version=%d, expected %d", name, engine.GetClusterVersion(), test.expected)
+				}
+			}
+			executor.Drain()
+			if err := engine.Close(); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
 }

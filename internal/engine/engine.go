@@ -115,6 +115,9 @@ func New(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !engine.replicas.KnowsOfCommit() {
+		engine.versionGate.initial = protocol.SupportedVersions.Max // A new cluster has no earlier build to roll back to.
+	}
 	if err := engine.openCopies(); err != nil {
 		return nil, errors.Join(err, engine.replicas.Close())
 	}

@@ -124,6 +124,9 @@ func TestStoredDirectoriesOpen(t *testing.T) {
 				t.Errorf("%s: request=%+v got %+v, expected %+v", archivePath, request, actual, expected[index])
 			}
 		}
+		if version := stored.engine.GetClusterVersion(); version != protocol.SupportedVersions.Min {
+			t.Errorf("%s: clusterVersion=%d, expected %d until a finalization", archivePath, version, protocol.SupportedVersions.Min)
+		}
 		closeStored()
 		stored, closeStored = openSingleNode(t, storedPath)
 		stored.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: "held"}) // The shard time starts with the replica.
