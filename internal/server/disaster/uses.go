@@ -177,7 +177,9 @@ func (trace *useTrace) assignCall(use *idUse, index int, call *RecordedCall) (is
 	followsAttempt, deletionLine := index > use.attemptIndex, trace.getDeletionLine(trace.earlierPools)
 	switch {
 	case len(trace.earlierPools) == 0 && followsAttempt:
-		return true, false
+		// The attempt may have found an earlier use. Only a later line of the grant makes the shard report whether it has the call.
+		isAmbiguous = index < len(trace.probe.IsSaved) && !trace.probe.IsSaved[index] && trace.mayPrecedeCompactedDeletion(use, call)
+		return !isAmbiguous, isAmbiguous
 	case len(trace.earlierPools) == 0:
 		return trace.assignEarlyCall(use, index, call)
 	case call.LineNumber < deletionLine || deletionLine == 0 && !followsAttempt:
@@ -214,10 +216,18 @@ func (trace *useTrace) assignEarlyCall(use *idUse, index int, call *RecordedCall
 	case index < len(trace.probe.IsSaved) && trace.probe.IsSaved[index]:
 		return false, false
 	default:
-		isAmbiguous = leavesNoResult && len(trace.probe.Pools) > 0 ||
-			trace.deletions[trace.home].mayHaveCompactedBetween(call.LineNumber, trace.calls[use.attemptIndex].LineNumber)
+		isAmbiguous = leavesNoResult && len(trace.probe.Pools) > 0 || trace.mayPrecedeCompactedDeletion(use, call)
 		return !isAmbiguous, isAmbiguous
 	}
+}
+
+// mayPrecedeCompactedDeletion reports whether a use that has left no sign can have ended between call and the first response of use.
+func (trace *useTrace) mayPrecedeCompactedDeletion(use *idUse, call *RecordedCall) bool {
+	deletions, lastLine := trace.deletions[trace.home], math.MaxInt
+	if use.proofIndex != unknownIndex {
+		lastLine = trace.calls[use.proofIndex].LineNumber
+	}
+	return deletions != nil && deletions.mayHaveCompactedBetween(call.LineNumber, lastLine)
 }
 
 func (s *settlement) getDeletionLine(pools []string) (lineNumber int) {
