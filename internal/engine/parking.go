@@ -6,7 +6,7 @@ import "github.com/escrowd/escrowd/internal/cluster/protocol"
 // not against its shard, and its latency is no sign of overload.
 func (router *router) markParked(id uint64, pool string) {
 	switch current := router.findCall(id); {
-	case current == nil || current.parkedPool != "":
+	case current == nil || current.parkedPool != "" || current.isDetached:
 	case router.parkedSlots.HasRoom(pool) && router.parkConnection(current.options.connection, pool):
 		router.releaseSlot(current)
 		router.parkedSlots.TakeSlot(pool)

@@ -18,7 +18,7 @@ const (
 	maxParkedCalls = 24576
 	// MaxCalls bounds the requests in progress that entered the cluster at one node.
 	MaxCalls = maxActiveCalls + maxParkedCalls
-	// slotBits is the width of an index below MaxCalls.
+	// slotBits is the width of an index below MaxCalls + maxDetachedCalls.
 	slotBits = 17
 	slotMask = 1<<slotBits - 1
 
@@ -63,6 +63,8 @@ type call struct {
 	// isStale is set from a protocol.CodeStaleCall until the next send. staleCount counts those responses.
 	isStale    bool
 	staleCount uint8
+	// isDetached is set once the caller has had its response: see abandonCall.
+	isDetached bool
 }
 
 // router takes each request to its shard's leader, and follows failovers. Repeating a request is
@@ -84,13 +86,14 @@ type router struct {
 	connectionSlots *quota.Table[string]
 	// standbyRequests are from other sites, oldest first.
 	standbyRequests []standbyRequest
+	detached        detachedCalls
 }
 
 func newRouter(engine *Engine) *router {
 	// A random start keeps responses meant for an earlier process from matching.
 	return &router{
 		engine: engine, sequence: engine.config.Random.Uint64(), scanAt: deadline.Never,
-		activeSlots: quota.NewTable[*route](maxActiveCalls), parkedSlots: quota.NewTable[string](maxParkedCalls),
+		activeSlots: quota.NewTable[*route](maxActiveCalls), parkedSlots: quota.NewTable[string](maxParkedCalls), detached: newDetachedCalls(),
 	}
 }
 
@@ -155,6 +158,9 @@ func (router *router) startCallWithOptions(token uint64, request *protocol.Reque
 	if request.IsRemote {
 		router.calls[slot].id |= remoteCallFlag
 	}
+	if request.Operation.PreventsExpiry() {
+		router.calls[slot].request.ReceivedAtMillis = engine.now.WallMillis
+	}
 	router.activeSlots.TakeSlot(home)
 	if isMeasured {
 		home.pendingCount++
@@ -202,10 +208,10 @@ func (router *router) sendCall(current *call) {
 		engine.directory.verifyRoute(route) // No reply can come, so there is no reason to wait for one.
 	}
 	engine.directory.expectReply(route)
-	switch {
-	case !engine.directory.isReachable(route):
-		router.respond(current, &protocol.Response{Code: protocol.CodeHomeUnreachable})
-	case route.node == engine.config.Node:
+	switch isReachable := engine.directory.isReachable(route); {
+	case !isReachable && !current.isDetached:
+		router.abandonCall(current, protocol.CodeHomeUnreachable)
+	case !isReachable, route.node == engine.config.Node:
 		current.state = callUnsent
 	default:
 		current.state = callForwarded
@@ -262,8 +268,12 @@ func (router *router) respond(current *call, response *protocol.Response) {
 }
 
 func (router *router) respondUnmeasured(current *call, response *protocol.Response) {
-	router.releaseSlot(current)
-	router.engine.config.Respond(current.token, response)
+	if current.isDetached {
+		router.detached.releaseSlot(current)
+	} else {
+		router.releaseSlot(current)
+		router.engine.config.Respond(current.token, response)
+	}
 	router.freeSlots = append(router.freeSlots, int(current.id&slotMask))
 	*current = call{}
 }
@@ -325,7 +335,7 @@ func (router *router) scanCalls() {
 		switch current := &router.calls[index]; {
 		case current.state == callFree:
 		case current.hasTimedOut(now):
-			router.respond(current, &protocol.Response{Code: protocol.CodeTimeout})
+			router.abandonCall(current, protocol.CodeTimeout)
 		case current.state == callUnsent:
 			router.markReady(current)
 		case current.state == callForwarded:

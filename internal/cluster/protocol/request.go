@@ -73,6 +73,8 @@ type Request struct {
 	Reference, Channel string
 	// Scope is set for the call of a restricted token. It is no part of the request's identity.
 	Scope *GrantScope
+	// ReceivedAtMillis is the Unix time at which a router received a confirm or an extension, or 0. It is no part of the request's identity.
+	ReceivedAtMillis int64
 }
 
 // GrantScope restricts what only an id's home knows. An empty field restricts nothing.
@@ -98,6 +100,11 @@ func (request *Request) ListItems() []Item {
 		return request.Cart.Items
 	}
 	return []Item{{Pool: request.Pool, Quantity: request.Quantity}}
+}
+
+// PreventsExpiry reports whether the operation must reach a hold before that is due.
+func (operation Operation) PreventsExpiry() bool {
+	return operation == OperationConfirm || operation == OperationExtend
 }
 
 // IsChoice reports whether the request is a grant that takes one of its items.

@@ -1908,8 +1908,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Pool)
@@ -1947,6 +1947,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Scope.Channel)
 		o = msgp.AppendBool(o, z.Scope.SharesIDs)
 	}
+	o = msgp.AppendInt64(o, z.ReceivedAtMillis)
 	return
 }
 
@@ -2134,6 +2135,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReceivedAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReceivedAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2165,6 +2174,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Scope.PoolPrefix) + msgp.StringPrefixSize + len(z.Scope.Channel) + msgp.BoolSize
 	}
+	s += msgp.Int64Size
 	return
 }
 

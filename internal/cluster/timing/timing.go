@@ -38,8 +38,8 @@ const (
 	UrgentRetryInterval = 100 * time.Millisecond
 )
 
-// ExpiryGracePeriod is how long a new leader postpones the expiry of inherited holds, so that the confirms and extensions that
-// were sent to its predecessor can reach it.
+// ExpiryGracePeriod is how long a leader postpones expiries after its election or a stall, so that the confirms and extensions that
+// routers received meanwhile can reach it.
 const ExpiryGracePeriod = 750 * time.Millisecond
 
 // These apply to a pool near its limit.

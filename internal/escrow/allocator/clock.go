@@ -5,7 +5,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
@@ -22,6 +21,7 @@ const (
 
 // setTime must start every entry point, so that no step relies on a lease from before a suspend.
 func (leader *leader) setTime(now Time) {
+	leader.detectStall(now.Monotonic)
 	leader.now = now
 	leader.ledger.SetTime(now.WallMillis)
 	leader.ledger.SetClusterVersion(leader.GetClusterVersion())
@@ -41,20 +41,17 @@ func (leader *leader) makeDeadlineMillis(ttlMillis int64) int64 {
 
 // getTimeToExpiry is not positive once a hold is due.
 func (leader *leader) getTimeToExpiry(record *ledger.Record) time.Duration {
-	byShardTime := time.Duration(record.GetDeadlineMillis())*time.Millisecond - leader.getShardTime()
-	byWallClock := time.Duration(record.GetExpiryMillis()-leader.now.WallMillis) * time.Millisecond
-	remaining := min(max(byShardTime, byWallClock), byShardTime+maxWallClockWait)
-	if leader.mayPredateTerm(record) {
-		// A router gives up on a silent shard after MaxFailoverTime, so a call that arrives later was not sent in time.
-		return max(remaining, min(leader.termStartedAt+timing.ExpiryGracePeriod-leader.now.Monotonic, byWallClock+timing.MaxFailoverTime))
+	if remainingGrace, isCovered := leader.getRemainingGrace(record); isCovered {
+		return max(leader.getTimeToDeadline(record), remainingGrace)
 	}
-	return remaining
+	return leader.getTimeToDeadline(record)
 }
 
-// mayPredateTerm reports whether an earlier leader may have granted a hold. An extension hides the time of the grant.
-func (leader *leader) mayPredateTerm(record *ledger.Record) bool {
-	grantedAt := time.Duration(record.GetDeadlineMillis()-record.TTLMillis) * time.Millisecond
-	return record.ExtendedUntilMillis != 0 || grantedAt < leader.ShardClock.GetTime(leader.termStartedAt)
+// getTimeToDeadline is getTimeToExpiry without a grace period.
+func (leader *leader) getTimeToDeadline(record *ledger.Record) time.Duration {
+	byShardTime := time.Duration(record.GetDeadlineMillis())*time.Millisecond - leader.getShardTime()
+	byWallClock := time.Duration(record.GetExpiryMillis()-leader.now.WallMillis) * time.Millisecond
+	return min(max(byShardTime, byWallClock), byShardTime+maxWallClockWait)
 }
 
 // isOverdueFor reports whether record is a hold that was due when the call arrived. The call may have waited since.

@@ -161,7 +161,7 @@ func (releaser *releaser) startDecrement(pool *pool, planned *decrement, current
 
 func (releaser *releaser) addDecrement(pool *pool, added *decrement) {
 	if added.call.request.Operation == protocol.OperationExpire {
-		added.lateness = -releaser.getTimeToExpiry(added.getRecord())
+		added.lateness = -releaser.getTimeToDeadline(added.getRecord())
 	}
 	releaser.pools.getProof(pool)
 	if added.cart != nil {

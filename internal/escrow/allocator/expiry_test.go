@@ -88,13 +88,23 @@ func expectSuccessBehindRelease(t *testing.T, request protocol.Request) {
 	}
 }
 
+// skipTime advances both clocks without an iteration, in steps that the leader does not take for a stall.
+func (shard *singleShard) skipTime(duration time.Duration) {
+	const step = 100 * time.Millisecond
+	for range duration / step {
+		shard.now = Time{Monotonic: shard.now.Monotonic + step, WallMillis: shard.now.WallMillis + step.Milliseconds()}
+		shard.allocator.setTime(shard.now)
+	}
+}
+
 func TestPauseOfACartItemCountsFromItsExpiry(t *testing.T) {
 	shard := newSingleShard(t)
 	shard.createPools(1, "a", "b")
 	shard.expectCode(protocol.CodeOK, makeCart("order", 1, "a", "b"))
 	shard.requestLease("b")
 	shard.runIterations(50)
-	shard.now = Time{Monotonic: shard.now.Monotonic + time.Second, WallMillis: 1001}
+	shard.skipTime(time.Second)
+	shard.now.WallMillis++
 	shard.runIterations(1)
 	if pause := shard.allocator.pools.getPool("b").decrements[0].getRemainingPause(shard.now.Monotonic); pause != timing.MaxInvalidationPause-time.Second {
 		t.Errorf("remainingPause=%v of an expiry that is 1 s late, expected %v", pause, timing.MaxInvalidationPause-time.Second)

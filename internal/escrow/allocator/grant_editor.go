@@ -49,6 +49,8 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 		if editor.expireBeforeCall(current) {
 			editor.executeOnGrant(current)
 		}
+	case isHeld && editor.isLateDuringGrace(current, &record):
+		editor.Network.Respond(editor.shard, current.caller, nil) // Its router repeats it, until a timely call or the expiry has decided it.
 	case operation == protocol.OperationConfirm:
 		editor.executeConfirm(current, &record)
 	case operation == protocol.OperationExtend:

@@ -22,7 +22,8 @@ func TestExpiriesLeaveRoomInStalledBatch(t *testing.T) {
 		shard.execute(protocol.Request{Operation: protocol.OperationGrant, ID: makeLongName(index), Pool: testPool, Quantity: 1, TTLMillis: 1})
 		shard.allocator.outbox.flush(shard.now.Monotonic)
 	}
-	shard.isStalled, shard.now = true, Time{Monotonic: 10 * time.Second, WallMillis: 10_000}
+	shard.isStalled = true
+	shard.skipTime(10 * time.Second)
 	shard.runIterations(200)
 	if shard.openBatchSize > maxExpiryBacklog+stepBytes || shard.allocator.GetNextDeadline() <= shard.now.Monotonic {
 		t.Fatalf("openBatchSize=%d and deadline=%v at now=%v, expected expiries to wait for the log", shard.openBatchSize, shard.allocator.GetNextDeadline(), shard.now)

@@ -84,7 +84,7 @@ func TestSweepsAndExpiriesWaitForSpace(t *testing.T) {
 		if shard.spaceLevel = level; level == protocol.SpaceRefusesGrants {
 			shard.deletePool("a")
 		} else {
-			shard.now.Monotonic, shard.now.WallMillis = shard.now.Monotonic+time.Minute, shard.now.WallMillis+60_000
+			shard.skipTime(time.Minute)
 			shard.expectCode(protocol.CodeOverloaded, protocol.Request{Operation: protocol.OperationConfirm, ID: "hold"})
 		}
 		if shard.runIterations(50); shard.allocator.ledger.CountHolds() != 1 {

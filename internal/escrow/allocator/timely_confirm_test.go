@@ -41,6 +41,7 @@ func TestCompletionBehindAmendmentsIsJudgedByItsArrival(t *testing.T) {
 
 func TestNewLeaderWaitsForCompletionsBeforeItExpiresHolds(t *testing.T) {
 	for _, request := range holdCompletions {
+		request.ReceivedAtMillis = 900
 		for _, test := range []struct {
 			delay      time.Duration
 			wallMillis int64
@@ -48,7 +49,8 @@ func TestNewLeaderWaitsForCompletionsBeforeItExpiresHolds(t *testing.T) {
 		}{
 			{timing.CallResendInterval + timing.SiteRoundTrip, 1999, protocol.CodeOK},
 			{timing.ExpiryGracePeriod, 1999, protocol.CodeExpired},
-			{0, 2000, protocol.CodeExpired},
+			{0, 60_000, protocol.CodeOK},
+			{timing.ExpiryGracePeriod, 60_000, protocol.CodeExpired},
 		} {
 			shard := newSingleShard(t)
 			shard.createPools(10, testPool)

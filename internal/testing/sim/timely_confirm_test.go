@@ -33,8 +33,41 @@ func TestTimelyConfirmSurvivesAFailover(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) { confirmDuringPause(t, seed, int(seed%2), 0) })
 }
 
-// See journal/bug-confirm-during-failover.md.
-func TestKnownBugTimelyConfirmSurvivesALostQuorum(t *testing.T) {
+// The repeat of a timely call succeeds however long the outage and its caller's backoff are. A late call is refused at any time.
+func TestOnlyTimelyCompletionsSurviveALostQuorum(t *testing.T) {
+	runSeeds(t, 24, func(t *testing.T, seed uint64) {
+		const ttl = 2 * time.Second
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}}, 1000)
+		home, random := topology.MakeShardID(0, 0), scenario.GetRandom()
+		timely := protocol.Request{Operation: protocol.OperationConfirm, ID: scenario.MakeShardID(home)}
+		if drawBool(random, 0.5) {
+			timely.Operation, timely.ReleaseID, timely.TTLMillis = protocol.OperationExtend, "payment", 20_000
+		}
+		late := timely
+		late.ID = scenario.MakeShardID(home)
+		scenario.expectCode(protocol.CodeOK, 0, makeHold(late.ID, 1, ttl))
+		scenario.expectCode(protocol.CodeOK, 0, makeHold(timely.ID, 1, ttl))
+		scenario.RunFor(ttl - 100*time.Millisecond)
+		leaderIndex, firstOffset := scenario.GetLeader(home).GetIndex(), int(seed/2%3)
+		for offset := range 2 {
+			scenario.Pause(topology.MakeNodeID(0, (leaderIndex+firstOffset+offset)%3))
+		}
+		router := topology.MakeNodeID(int(seed%2), (leaderIndex+firstOffset+2)%3)
+		scenario.Submit(router, timely, nil)
+		scenario.RunFor(drawElement(random, []time.Duration{2, 5, 12}) * time.Second)
+		scenario.Heal()
+		lateCall := scenario.SubmitUntilFinal(0, late, nil)
+		scenario.RunFor(drawElement(random, []time.Duration{0, 3 * time.Second}))
+		scenario.expectCode(protocol.CodeOK, 0, timely)
+		scenario.WaitForResponses(lateCall)
+		scenario.require(lateCall.Response.Code == protocol.CodeExpired, "%v, expected expired", lateCall)
+		scenario.expectCode(protocol.CodeOK, 0, makeRelease(timely.ID, "", 0))
+		scenario.finish()
+	})
+}
+
+// The only router that has the timely confirm is paused too. See journal/bug-confirm-during-failover.md.
+func TestKnownBugTimelyConfirmAtAPausedNodeIsLate(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "-> expired", func(t *testing.T) { confirmDuringPause(t, 0, 0, 1) })
+	knownbug.ExpectFailure(t, "-> expired", func(t *testing.T) { confirmDuringPause(t, 0, 0, 2) })
 }
