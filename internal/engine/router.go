@@ -216,8 +216,14 @@ func (router *router) sendCall(current *call) {
 	default:
 		current.state = callForwarded
 		packet := engine.packets.getPacket(route.node)
-		packet.Requests = append(packet.Requests, protocol.ForwardedRequest{CallID: current.id, Shard: route.shard, Request: current.request})
+		packet.Requests = append(packet.Requests, current.makeForwardedRequest(false))
 	}
+}
+
+func (current *call) makeForwardedRequest(isStandby bool) protocol.ForwardedRequest {
+	forwarded := protocol.ForwardedRequest{CallID: current.id, Shard: current.route.shard, Request: current.request, IsStandby: isStandby}
+	forwarded.Request.NextRefusalNumber = current.route.closedRefusalCount + 1
+	return forwarded
 }
 
 func (router *router) handleResponse(from topology.NodeID, forwarded *protocol.ForwardedResponse) {
@@ -247,7 +253,7 @@ func (router *router) completeCall(id uint64, response *protocol.Response) {
 	case response == nil:
 		current.state = callUnsent
 	case response.Code == protocol.CodeStaleCall:
-		current.isStale = true
+		current.isStale, current.route.closedRefusalCount = true, response.ClosedRefusalCount
 		router.markReady(current)
 	case isRaise(&current.request):
 		router.advanceRaise(current, response)

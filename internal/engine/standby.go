@@ -42,7 +42,7 @@ func (router *router) sendStandbyCopies(current *call) {
 			continue
 		}
 		if packet := router.engine.getBudgetedPacket(node, &router.engine.budget.repeats, priorityHigh); packet != nil {
-			packet.Requests = append(packet.Requests, protocol.ForwardedRequest{CallID: current.id, Shard: route.shard, Request: current.request, IsStandby: true})
+			packet.Requests = append(packet.Requests, current.makeForwardedRequest(true))
 		}
 	}
 }

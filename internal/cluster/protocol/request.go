@@ -75,6 +75,9 @@ type Request struct {
 	Scope *GrantScope
 	// ReceivedAtMillis is the Unix time at which a router received a confirm or an extension, or 0. It is no part of the request's identity.
 	ReceivedAtMillis int64
+	// NextRefusalNumber is 1 + the last Response.ClosedRefusalCount that the router had when it forwarded this copy, or 0 if it
+	// is not forwarded. It is no part of the request's identity.
+	NextRefusalNumber uint64
 }
 
 // GrantScope restricts what only an id's home knows. An empty field restricts nothing.
@@ -251,6 +254,8 @@ type Response struct {
 	GrantState State
 	// ClaimRecoveryNumber names the incarnation of the home that has saved Claim.
 	ClaimRecoveryNumber uint32
+	// ClosedRefusalCount is set with CodeStaleCall: see "Abandoned attempts" in spec/opening.md.
+	ClosedRefusalCount uint64
 }
 
 // Routing holds hints on where new ids should go in the deciding site. See package affinity.

@@ -1908,8 +1908,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Pool)
@@ -1948,6 +1948,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Scope.SharesIDs)
 	}
 	o = msgp.AppendInt64(o, z.ReceivedAtMillis)
+	o = msgp.AppendUint64(o, z.NextRefusalNumber)
 	return
 }
 
@@ -2143,6 +2144,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NextRefusalNumber, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextRefusalNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2174,15 +2183,15 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Scope.PoolPrefix) + msgp.StringPrefixSize + len(z.Scope.Channel) + msgp.BoolSize
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, uint8(z.Code))
 	o = msgp.AppendBool(o, z.Replayed)
 	// array header, size 2
@@ -2207,6 +2216,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.GrantState))
 	o = msgp.AppendUint32(o, z.ClaimRecoveryNumber)
+	o = msgp.AppendUint64(o, z.ClosedRefusalCount)
 	return
 }
 
@@ -2336,6 +2346,14 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClosedRefusalCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClosedRefusalCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2356,7 +2374,7 @@ func (z *Response) Msgsize() (s int) {
 	} else {
 		s += z.Report.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint32Size
+	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 

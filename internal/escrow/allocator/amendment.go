@@ -29,7 +29,7 @@ func (editor *grantEditor) executeAmendment(current *call, record *ledger.Record
 		editor.calls.completeWithCode(current, protocol.CodeIDConflict)
 	case isReplay:
 		editor.completeWithState(current, &protocol.Response{Code: saved.Code, Replayed: true, Grant: saved.Grant}, record)
-	case editor.calls.rejectStaleCall(current), editor.rejectIfSpaceIsLow(current, protocol.SpaceRefusesIDs):
+	case editor.calls.rejectStaleCall(current, record.Channel), editor.rejectIfSpaceIsLow(current, protocol.SpaceRefusesIDs):
 	case record.Remaining == 0 || record.State != cmp.Or(request.Cart.RequiredState, record.State):
 		code := getHoldCode(record)
 		if record.IsCancelled {

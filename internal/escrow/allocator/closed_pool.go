@@ -47,6 +47,7 @@ func (decider *decider) closeDueWindows() {
 
 // rejectAsClosed saves nothing. The routing hints let clients spread their ids before the opening.
 func (decider *decider) rejectAsClosed(pool *pool, current *call) {
+	decider.recordClosedRefusal(current)
 	decider.calls.completeCall(current, &protocol.Response{Code: protocol.CodePoolClosed, Grant: protocol.Grant{Pool: pool.name}, Routing: decider.getRouting(current)})
 }
 

@@ -30,7 +30,7 @@ func (decider *decider) executeDecision(current *call) (isOverdue bool) {
 		return true
 	case found:
 		decider.replayDecision(current, &record)
-	case current.request.Operation != protocol.OperationGrant || !decider.calls.rejectStaleCall(current):
+	case current.request.Operation != protocol.OperationGrant || !decider.calls.rejectStaleCall(current, current.request.Channel):
 		decider.decideNewID(current)
 	}
 	return false

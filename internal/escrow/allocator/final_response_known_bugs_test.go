@@ -31,7 +31,7 @@ func TestKnownBugResultOfVersion8IsLostWithAnExchangedPool(t *testing.T) {
 	})
 }
 
-// The client has timed out its first attempt, which arrives last through another node. See journal/bug-copy-applies-after-423.md.
+// The client has timed out its first attempt, which a paused node reads last, and thus sends as a new call. See journal/bug-copy-applies-after-423.md.
 func TestKnownBugAbandonedAttemptIsGrantedAfterItsRetryGotPoolClosed(t *testing.T) {
 	knownbug.ExpectFailure(t, "is granted after", func(t *testing.T) {
 		shard, request := newSingleShard(t), makeCart("order", 0, testPool)

@@ -34,7 +34,7 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 		editor.calls.completeWithCode(current, protocol.CodeIDConflict)
 	case operation == protocol.OperationExpire && !isHeld: // The row may be left from a deleted pool.
 		editor.ledger.RemoveHold(id, &record)
-	case !found && operation == protocol.OperationAmend && editor.calls.rejectStaleCall(current):
+	case !found && operation == protocol.OperationAmend && editor.calls.rejectStaleCall(current, ""):
 	case !found || record.IsAdjustment:
 		editor.calls.completeWithCode(current, protocol.CodeGrantNotFound)
 	case operation == protocol.OperationExpire:

@@ -28,8 +28,9 @@ type leader struct {
 	// err is the first storage error. Nothing gets a response after it.
 	err error
 
-	termStartedAt time.Duration
-	grace         expiryGrace
+	termStartedAt  time.Duration
+	grace          expiryGrace
+	closedRefusals closedRefusals
 	// postponedExpiries holds the ids that ledger.PopDueHold has returned before they were due.
 	postponedExpiries deadline.Queue[string]
 	// ownIDPrefix starts the ids that no predecessor can have decided.
@@ -45,6 +46,7 @@ func newLeader(now Time, config Config, loaded *ledger.Ledger) *leader {
 		tree:   &broker.Tree{Cluster: config.getServingCluster(), Shard: shard, Peers: outbox, Counters: config.Counters},
 		leases: lease.NewLeader(now.Monotonic, config.Cluster, outbox, shard, config.Log.GetTerm()),
 	}
+	created.closedRefusals = closedRefusals{lastNumbers: map[saleKey]uint64{}, minNumber: loaded.GetClosedRefusalCount()}
 	created.prover = proof.NewProver(created.tree, created.leases)
 	created.calls = &callTable{leader: created, parkedByID: map[string]*call{}, slots: newParkingSlots()}
 	created.loader = &recordLoader{leader: created, callsByID: map[string][]*call{}}

@@ -75,12 +75,13 @@ func (calls *callTable) saveRefusal(current *call, response *protocol.Response) 
 	}
 }
 
-// rejectStaleCall must precede the decision of a call whose refusal is not saved. It reports whether another copy of the call
+// rejectStaleCall must precede the decision of a call whose refusal is not saved. It reports whether another copy or a later attempt
 // may have had that refusal. The router then ignores the response, or repeats a call that is still pending under a new call id.
-func (calls *callTable) rejectStaleCall(current *call) bool {
-	isStale := !current.isRestarted && calls.ledger.IsBelowCallWatermark(current.caller)
+// channel selects the windows that apply to the call.
+func (calls *callTable) rejectStaleCall(current *call, channel string) bool {
+	isStale := !current.isRestarted && (calls.ledger.IsBelowCallWatermark(current.caller) || calls.mayPrecedeClosedRefusal(&current.request, channel))
 	if isStale {
-		calls.completeWithCode(current, protocol.CodeStaleCall)
+		calls.completeCall(current, &protocol.Response{Code: protocol.CodeStaleCall, ClosedRefusalCount: calls.ledger.GetClosedRefusalCount()})
 	}
 	return isStale
 }

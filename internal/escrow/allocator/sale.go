@@ -36,7 +36,7 @@ func (controller *saleController) executeSaleCall(current *call) {
 	case account.IsDeleted() || ledger.IsSaleCallRefused(account.GetSale(), id):
 		controller.calls.completeCall(current, &protocol.Response{Code: protocol.CodePoolNotFound, Replayed: !account.IsDeleted()})
 		return
-	case !found && controller.calls.rejectStaleCall(current):
+	case !found && controller.calls.rejectStaleCall(current, ""):
 		return
 	case account == nil && controller.isOrigin(pool):
 		if response, err := controller.ledger.RefuseSaleCall(pool.name, id); !controller.recordError(err) {

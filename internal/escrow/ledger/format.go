@@ -191,6 +191,8 @@ type ClockRow struct {
 	// These identify the leader. TermStartedAt is by its monotonic clock, and differs if a restore repeats Term.
 	Term          uint64
 	TermStartedAt time.Duration
+	// ClosedRefusalCount is a logical clock: the number of the shard's responses with protocol.CodePoolClosed.
+	ClosedRefusalCount uint64
 }
 
 // LeaseHolder is a shard that may rely on a lease, and the highest of its terms that was granted one.

@@ -279,13 +279,14 @@ func (z *CartReleaseRow) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ClockRow) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ClockRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendDuration(o, z.Time)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendDuration(o, z.TermStartedAt)
+	o = msgp.AppendUint64(o, z.ClosedRefusalCount)
 	return
 }
 
@@ -322,6 +323,14 @@ func (z *ClockRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClosedRefusalCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClosedRefusalCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -335,8 +344,8 @@ func (z *ClockRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ClockRow) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.Uint64Size + msgp.DurationSize
+func (z *ClockRow) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.Uint64Size + msgp.DurationSize + msgp.Uint64Size
 	return
 }
 

@@ -49,7 +49,20 @@ func (clock *ShardClock) GetTime(now time.Duration) time.Duration {
 }
 
 // SetClock sets the reading that Flush saves. Each batch that gives a hold a deadline includes one.
-func (ledger *Ledger) SetClock(reading ClockRow) { ledger.clock = reading }
+func (ledger *Ledger) SetClock(reading ClockRow) {
+	reading.ClosedRefusalCount = ledger.clock.ClosedRefusalCount
+	ledger.clock = reading
+}
+
+// GetClosedRefusalCount returns the last result of CountClosedRefusal, in any term.
+func (ledger *Ledger) GetClosedRefusalCount() uint64 { return ledger.clock.ClosedRefusalCount }
+
+// CountClosedRefusal returns the number of a new response with protocol.CodePoolClosed.
+func (ledger *Ledger) CountClosedRefusal() uint64 {
+	ledger.clock.ClosedRefusalCount++
+	ledger.SaveClock()
+	return ledger.clock.ClosedRefusalCount
+}
 
 // SaveClock makes the next Flush save the reading.
 func (ledger *Ledger) SaveClock() { ledger.isClockDirty = true }
