@@ -397,6 +397,8 @@ type LeaseGrant struct {
 	Availability Availability
 	// RedirectedUnits is a hint: a release of this size is on its way to the holder.
 	RedirectedUnits int64
+	// ReportAge is a hint beside a bound: how long ago the oldest report of another site in Availability was requested.
+	ReportAge time.Duration
 }
 
 // LeaseAck says that nothing relies on a grant older than Version any longer.

@@ -1539,8 +1539,8 @@ func (z LeaseAck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaseGrant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint64(o, z.HolderTerm)
 	o = msgp.AppendUint64(o, z.Version)
@@ -1558,6 +1558,7 @@ func (z *LeaseGrant) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.RedirectedUnits)
+	o = msgp.AppendDuration(o, z.ReportAge)
 	return
 }
 
@@ -1642,6 +1643,14 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReportAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReportAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1656,7 +1665,7 @@ func (z *LeaseGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseGrant) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Floor.Msgsize() + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize() + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Floor.Msgsize() + msgp.DurationSize + msgp.DurationSize + z.Availability.Msgsize() + msgp.Int64Size + msgp.DurationSize
 	return
 }
 

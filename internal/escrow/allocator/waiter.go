@@ -177,7 +177,8 @@ func (decider *decider) addNeeds(pool *pool, waiter *waiter, estimate proof.Esti
 }
 
 // exceedsReachableUnits reports whether the reachable shards have too few units for a waiter. Their reports
-// are not taken at one instant, so the figure is trusted only after a full round of gathering.
+// are not taken at one instant, so the figure is trusted only after a full round of gathering, and once every site has
+// reported again: the report of units that it had just received may have been lost.
 func exceedsReachableUnits(now time.Duration, estimate proof.Estimate, waiter *waiter) bool {
 	if !estimate.IsComplete || !estimate.HasUnreachable || estimate.FreeUnits >= waiter.getUnits() {
 		waiter.shortageSince = 0
@@ -188,7 +189,7 @@ func exceedsReachableUnits(now time.Duration, estimate proof.Estimate, waiter *w
 		estimate.ChangedAt = max(now, waiter.arrivedAt+timing.StarvationTime)
 	}
 	waiter.shortageSince, waiter.lastShortageAt = cmp.Or(waiter.shortageSince, estimate.ChangedAt), now
-	return now-waiter.shortageSince >= timing.GatherTimeout
+	return now-waiter.shortageSince >= timing.GatherTimeout && estimate.ReportedAt >= waiter.shortageSince
 }
 
 // failWaiters completes every call that waits for the pool's units.

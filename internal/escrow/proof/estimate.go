@@ -19,15 +19,19 @@ type Estimate struct {
 	ChangedAt time.Duration
 	// The estimate includes every release that was acknowledged before ValidAt.
 	ValidAt time.Duration
+	// Each reachable site has reported its units since ReportedAt.
+	ReportedAt time.Duration
 }
 
 // GetEstimate returns the hints of the last bound or, at a broker, of the floors.
 func (pool *Pool) GetEstimate(now time.Duration) Estimate {
 	estimate := Estimate{MaxUnallocated: pool.estimateMaxUnallocated(now), ChangedAt: pool.estimate.ChangedAt}
+	var reportedAt time.Duration
 	validAt := now // A release invalidates the leases that it affects.
 	if pool.tree.SelectBroker(pool.name, pool.tree.GetSiteIndex()) == pool.tree.Shard {
-		estimate.Availability = pool.addRemoteAvailability(now, pool.getOwnAvailability(now))
+		estimate.Availability, reportedAt = pool.addRemoteAvailability(now, pool.getOwnAvailability(now)), pool.getOldestReportTime(now)
 	} else if bound := pool.getRecentBound(now); bound != (protocol.LeaseGrant{}) {
+		reportedAt = bound.RequestedAt - bound.ReportAge
 		if estimate.Availability = pool.sources[pool.tree.GetSiteIndex()].getAvailability(now); !pool.holdsBound(now) {
 			validAt = bound.RequestedAt
 		}
@@ -36,8 +40,19 @@ func (pool *Pool) GetEstimate(now time.Duration) Estimate {
 		estimate.ChangedAt = now
 	}
 	pool.estimate = estimate
-	estimate.ValidAt = validAt
+	estimate.ValidAt, estimate.ReportedAt = validAt, reportedAt
 	return estimate
+}
+
+// getOldestReportTime returns when the oldest of the reports in addRemoteAvailability was requested, or now.
+func (pool *Pool) getOldestReportTime(now time.Duration) time.Duration {
+	oldest := now
+	for siteIndex := range pool.sources {
+		if siteIndex != pool.tree.GetSiteIndex() && now < pool.leases.GetExpiry(siteIndex) {
+			oldest = min(oldest, pool.sources[siteIndex].grant.RequestedAt)
+		}
+	}
+	return oldest
 }
 
 // GetRebalancingHints returns what the leases tell the rebalancer. A nil pool has none.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // dropPushedReports drops each packet between sites with a lease grant, unless its sender's site has had a lease request since its last one.
@@ -29,27 +28,24 @@ func (scenario *scenario) dropPushedReports() {
 }
 
 // The workload is that of TestLargeRequestGetsUnitsThatHaveJustMoved. See journal/bug-large-request-while-rights-move.md.
-func TestKnownBugLargeRequestIsRefusedIfThePushedReportIsLost(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "-> rights_unreachable", func(t *testing.T) {
+func TestLargeRequestIsGrantedIfThePushedReportIsLost(t *testing.T) {
+	runSeeds(t, 64, func(t *testing.T, seed uint64) {
 		const reachableUnits = 2000
-		for seed := range uint64(64) { // The first refusal ends the loop.
-			scenario := newScenario(t, makeFixedLatencyConfig(seed, 160*time.Millisecond), 3000)
-			scenario.RunFor(2 * time.Second)
-			scenario.Partition(scenario.ListSiteNodes(2))
-			scenario.RunFor(5 * time.Second)
-			scenario.dropPushedReports()
-			for index := range 120 {
-				siteIndex, quantity := index/3%2, int64(reachableUnits)
-				if index%3 == 1 {
-					siteIndex, quantity = 1-siteIndex, 50
-				}
-				call := scenario.submitAtHome(makeGrant(scenario.MakeShardID(topology.MakeShardID(siteIndex, scenario.random.IntN(3))), quantity), nil)
-				scenario.WaitForResponses(call)
-				scenario.require(call.Response.Code == protocol.CodeOK, "%v at index=%d, although reachableUnits=%d", call, index, reachableUnits)
-				scenario.expectCode(protocol.CodeOK, siteIndex, makeRelease(call.Request.ID, "", 0))
-				scenario.RunFor(drawUniform(scenario.random, 0, 100*time.Millisecond))
+		scenario := newScenario(t, makeFixedLatencyConfig(seed, 160*time.Millisecond), 3000)
+		scenario.RunFor(2 * time.Second)
+		scenario.Partition(scenario.ListSiteNodes(2))
+		scenario.RunFor(5 * time.Second)
+		scenario.dropPushedReports()
+		for index := range 120 {
+			siteIndex, quantity := index/3%2, int64(reachableUnits)
+			if index%3 == 1 {
+				siteIndex, quantity = 1-siteIndex, 50
 			}
+			call := scenario.submitAtHome(makeGrant(scenario.MakeShardID(topology.MakeShardID(siteIndex, scenario.random.IntN(3))), quantity), nil)
+			scenario.WaitForResponses(call)
+			scenario.require(call.Response.Code == protocol.CodeOK, "%v at index=%d, although reachableUnits=%d", call, index, reachableUnits)
+			scenario.expectCode(protocol.CodeOK, siteIndex, makeRelease(call.Request.ID, "", 0))
+			scenario.RunFor(drawUniform(scenario.random, 0, 100*time.Millisecond))
 		}
 	})
 }
