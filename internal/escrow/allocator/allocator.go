@@ -206,7 +206,7 @@ func (allocator *Allocator) advancePool(pool *pool) {
 	} else {
 		wakeAt = min(wakeAt, allocator.advanceLivePool(pool))
 	}
-	if wakeAt != pool.wakeAt {
+	if wakeAt = min(wakeAt, allocator.decider.dequeueCarts(pool)); wakeAt != pool.wakeAt {
 		pool.wakeAt = wakeAt
 		allocator.pools.poolTimers.Set(pool, wakeAt)
 	}

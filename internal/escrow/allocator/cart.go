@@ -100,11 +100,11 @@ func (decider *decider) recordCartDemand(record *ledger.Record) {
 	}
 }
 
-// parkCart returns nil if it has rejected the call.
+// parkCart returns nil if it has queued or rejected the call.
 func (decider *decider) parkCart(slotOwner *pool, current *call, items []cartItem) (parked *call) {
-	isAdmitted := current.isRestarted && current.choice != nil // A choice restarts for each option that it excludes.
+	isAdmitted := current.choice != nil && current.choice.isAdmitted // A choice restarts for each option that it excludes.
 	if !isAdmitted && !decider.calls.slots.cartWaiters.admitsCall(decider.now.Monotonic, slotOwner) {
-		decider.calls.rejectCall(slotOwner, current)
+		decider.queueCart(slotOwner, current, items)
 		return nil
 	}
 	if parked = decider.calls.parkCall(slotOwner, current); parked == nil {

@@ -29,6 +29,8 @@ func (limit *cartLimit) observeWaiter(now time.Duration, observed *waiter) {
 	}
 }
 
+func (limit *cartLimit) isCongested(now time.Duration) bool { return now < limit.congestedUntil }
+
 func (limit *cartLimit) admitsCall(now time.Duration, owner *pool) bool {
-	return limit.HasRoom(owner) && (now >= limit.congestedUntil || limit.GetCount(owner)*limit.GetOwnerCount() < maxCongestedCartWaiters)
+	return limit.HasRoom(owner) && (!limit.isCongested(now) || limit.GetCount(owner)*limit.GetOwnerCount() < maxCongestedCartWaiters)
 }

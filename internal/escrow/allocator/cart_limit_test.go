@@ -1,8 +1,12 @@
 package allocator
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 )
 
 func TestStarvingCartLowersTheLimitOfEachPool(t *testing.T) {
@@ -27,5 +31,34 @@ func TestStarvingCartLowersTheLimitOfEachPool(t *testing.T) {
 	limit.observeWaiter(now, &waiter{call: &call{cart: &cart{}, arrivedAt: now}})
 	if count := fillSlots(now, blockedPool); count <= maxCongestedCartWaiters || count > maxCartWaiters/2 {
 		t.Errorf("got count=%d after congestion, expected above %d and at most %d", count, maxCongestedCartWaiters, maxCartWaiters/2)
+	}
+}
+
+// No units arrive, so the queue never advances.
+func TestCartsBeyondTheLimitHaveNoWaitersAndAreShed(t *testing.T) {
+	const callCount, admittedCount = maxCartWaiters / 2, maxCartWaiters / 4
+	linked := newLinkedShards(t)
+	linked.createPool("left", 100_000, false)
+	linked.createPool("right", 100_000, false)
+	shard := linked.getShard(linked.cluster.GetBroker("left", 1))
+	shard.sendDelay = time.Hour
+	for index := range callCount {
+		shard.executeRequest(makeCart(fmt.Sprint("order-", index), 0, "left", "right"))
+	}
+	linked.runFor(time.Millisecond)
+	pool := shard.allocator.pools.getPool("left")
+	if len(pool.waiters) != admittedCount || pool.queuedUnits == 0 {
+		t.Errorf("waiterCount=%d and queuedUnits=%d, expected %d and a queue", len(pool.waiters), pool.queuedUnits, admittedCount)
+	}
+	clear(linked.codes)
+	linked.runFor(cartStarvationTime + timing.UrgentRetryInterval)
+	shedCount := 0
+	for _, code := range linked.codes {
+		if code == protocol.CodeOverloaded {
+			shedCount++
+		}
+	}
+	if shedCount != callCount-admittedCount || pool.queuedUnits != 0 {
+		t.Errorf("shedCount=%d and queuedUnits=%d, expected %d and 0", shedCount, pool.queuedUnits, callCount-admittedCount)
 	}
 }

@@ -26,6 +26,8 @@ type choice struct {
 	missingPools []string
 	selected     protocol.Item
 	nextReviewAt time.Duration
+	// isAdmitted is set once the call has had waiters.
+	isAdmitted bool
 }
 
 type bound struct {
@@ -183,9 +185,13 @@ func (decider *decider) parkChoice(current *call, options []option, selectedInde
 		items[index] = cartItem{pool: pool, units: current.choice.selected.Quantity}
 	}
 	parked := decider.parkCart(waitedPools[0], current, items)
+	if parked == nil {
+		return
+	}
+	parked.choice.isAdmitted = true
 	for _, other := range options {
 		for _, pool := range other.lineage {
-			if parked != nil && other.maxUnits >= current.request.Cart.MinQuantity && !slices.Contains(waitedPools, pool) {
+			if other.maxUnits >= current.request.Cart.MinQuantity && !slices.Contains(waitedPools, pool) {
 				waitedPools = append(waitedPools, pool)
 				decider.pools.getProof(pool)
 				decider.addWaiter(pool, parked, observerIndex)

@@ -79,10 +79,12 @@ func (decider *decider) grantIfCovered(pool *pool, waiter *waiter) bool {
 	return isCovered
 }
 
-// getStarvationTime is longer for a cart, which may need the rest of an epoch.
+// cartStarvationTime exceeds timing.StarvationTime, because a cart may need the rest of an epoch.
+const cartStarvationTime = broker.EpochMillis * time.Millisecond
+
 func (waiter *waiter) getStarvationTime() time.Duration {
 	if waiter.cart != nil {
-		return broker.EpochMillis * time.Millisecond
+		return cartStarvationTime
 	}
 	return timing.StarvationTime
 }

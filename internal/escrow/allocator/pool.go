@@ -18,6 +18,9 @@ type pool struct {
 	proof *proof.Pool
 
 	waiters []*waiter
+	// queuedCarts is in order of arrival. queuedUnits is what the queued carts of any pool lack of this one.
+	queuedCarts []queuedCart
+	queuedUnits int64
 	// exclusiveUnits is the sum of the waiters' exclusive claims.
 	exclusiveUnits   int64
 	decrements       []*decrement
@@ -74,6 +77,9 @@ func (pool *pool) takeParkedCalls() []*call {
 	for _, waiter := range pool.waiters {
 		calls = append(calls, waiter.call)
 	}
+	for _, queued := range pool.queuedCarts {
+		calls = append(calls, queued.call)
+	}
 	for _, creator := range pool.creators {
 		calls = append(calls, creator.call)
 	}
@@ -86,6 +92,7 @@ func (pool *pool) takeParkedCalls() []*call {
 	if pool.decreasePoll != nil && pool.decreasePoll.owner != nil {
 		calls = append(calls, pool.decreasePoll.owner)
 	}
+	pool.queuedCarts = nil
 	pool.waiters, pool.decrements, pool.creators, pool.deleters, pool.decreasePoll = nil, nil, nil, nil, nil
 	return calls
 }

@@ -75,6 +75,9 @@ func (decider *decider) resolveWaiters(pool *pool) (unitNeed broker.Need, proofN
 		pool.queryTimer.Reset()
 		return needs.units, needs.proof, deadline.Never
 	}
+	if pool.queuedUnits > 0 && needs.units.Units > 0 {
+		needs.units.Add(pool.queuedUnits, needs.units.Minimum)
+	}
 	decider.querySale(pool)
 	decider.lifecycle.queryExistence(pool)
 	return needs.units, needs.proof, retry.GetNextTick(decider.now.Monotonic)

@@ -81,9 +81,10 @@ func TestLargeRequestGetsUnitsThatHaveJustMoved(t *testing.T) {
 	})
 }
 
-func TestWaitingCallsOverSeveralPoolsAreBounded(t *testing.T) {
+// Over ten times as many calls arrive as may have waiters, and an idle cluster grants them all.
+func TestBurstOfCallsOverSeveralPoolsIsQueued(t *testing.T) {
 	t.Parallel()
-	const poolCount, callCount = 16, 700
+	const poolCount, callCount = 16, 6000
 	scenario := newScenario(t, makeFixedLatencyConfig(1, 150*time.Millisecond), 0)
 	pools := make([]string, poolCount)
 	for index := range pools {
@@ -106,10 +107,9 @@ func TestWaitingCallsOverSeveralPoolsAreBounded(t *testing.T) {
 		}
 		other := scenario.submitAtHome(makeChoice(scenario.MakeShardID(home), 1, 1, "other"), nil)
 		scenario.WaitForResponses(append(calls, other)...)
-		grantedCount, shedCount := len(selectCalls(calls, protocol.CodeOK)), len(selectCalls(calls, protocol.CodeOverloaded))
-		scenario.require(grantedCount >= 500 && shedCount > 0 && grantedCount+shedCount == callCount, "isChoice=%t has grantedCount=%d shedCount=%d", isChoice, grantedCount, shedCount)
+		grantedCount := len(selectCalls(calls, protocol.CodeOK))
+		scenario.require(grantedCount == callCount, "isChoice=%t has grantedCount=%d, expected %d", isChoice, grantedCount, callCount)
 		scenario.require(other.Response.Code == protocol.CodeOK, "%v, expected a slot for another pool", other)
-		scenario.expectCode(protocol.CodeOK, home.GetSiteIndex(), selectCalls(calls, protocol.CodeOverloaded)[0].Request)
 	}
 	scenario.finish()
 }
