@@ -10,8 +10,23 @@
 
 **Rejected.** A saved result for each `423` would fill the disk before an opening. An earlier prototype responded `423` below the watermark, which is wrong for an open pool or option; the router now repeats such a call under a new id.
 
-**Limit.** An attempt that a client or a proxy has given up is another call, and can still be granted. A shard keeps the watermarks of a node's last 8 processes, each for 2^32 calls.
+**Limit.** A shard keeps the watermarks of a node's last 8 processes, each for 2^32 calls.
 
 **Cost.** One row of up to 64 bytes for each node, written once per batch with a `423`. A call that a refused one has overtaken takes one more round trip to its shard.
 
 **Test.** `TestDelayedCopyOfACallThatGotPoolClosedHasNoEffect` and `TestNoCopyOfACallContradictsItsFinalResponse` failed before.
+
+## An abandoned attempt through another node
+
+The watermarks are per node. An attempt that got `503` at one node could reach the shard after its retry had got `423` at another, and was granted after the opening.
+
+**Fix.** A forwarded call [echoes the shard's count](../spec/opening.md#abandoned-attempts) of `423`s, which proves that its router still awaited it after the last one. It needs no gate: an older router sends no count, and an older leader ignores it.
+
+**Rejected.** A send time by the wall clock would block a node whose clock is behind. One count for the whole shard would never settle while another pool is closed.
+
+**Cost.** After an opening, each node's first forwarded grants to a shard that has responded `423` take one more round trip. So do its first after a failover, if the shard has responded `423` since the node's last such repeat. A batch with a `423` also writes the clock row.
+
+**Test.** `TestAbandonedAttemptHasNoEffectAfterItsRetryGotPoolClosed` failed before, on 4 of 4 seeds.
+
+**No fix exists** for an attempt that a client or a proxy gave up before a node had read it. A paused node reads the same bytes at the same time as in a run in which the caller repeats the id after the opening, and that repeat must be granted.
+`TestKnownBugAbandonedAttemptIsGrantedAfterItsRetryGotPoolClosed` shows it.

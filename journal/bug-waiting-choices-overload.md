@@ -10,4 +10,12 @@
 
 **Cost:** The excess gets `503 overloaded`. One pool can have about 900 waiting choices of eight rows under a parent at one shard, or 4,096 grants under a parent.
 
-**Test:** `TestWaitingCallsOverSeveralPoolsAreBounded` and `TestStarvingCartLowersTheLimitOfEachPool`. They check the limits. The recovery itself was seen only on real processes.
+**Test:** `TestStarvingCartLowersTheLimitOfEachPool` checks the limits. The recovery itself was seen only on real processes.
+
+## The limit refused bursts in an idle cluster
+
+That fix gave `503 overloaded` to all but 512 of a burst of carts over 16 pools, although one transfer would have served them all.
+
+**Fix:** A call beyond the limit is queued without waiters, so it adds nothing to an advance. Its units are demanded with those of the waiters, and it restarts when there is room. It is shed once it has waited 750 ms, or at once while an admitted call has.
+
+**Test:** `TestBurstOfCallsOverSeveralPoolsIsQueued` replaces the test that expected the refusals, and `TestCartsBeyondTheLimitHaveNoWaitersAndAreShed` checks the bound.
