@@ -59,7 +59,16 @@ const (
 	// StarvationTime is how long a request waits before it asks for a pause in invalidations, of at most MaxInvalidationPause.
 	StarvationTime       = 450 * time.Millisecond
 	MaxInvalidationPause = 1500 * time.Millisecond
+	// MaxPauseExtension bounds GetPauseExtension.
+	MaxPauseExtension = time.Second
 )
+
+// GetPauseExtension returns what a pause needs beyond MaxInvalidationPause on links with roundTrip. The units of the last
+// invalidation may pass through several sites before a request gets them or can be refused.
+func GetPauseExtension(roundTrip time.Duration) time.Duration {
+	const roundTripsPerPause = 5
+	return min(max(0, roundTripsPerPause*roundTrip-MaxInvalidationPause), MaxPauseExtension)
+}
 
 // Validate checks the relations between the constants.
 func Validate() error {
@@ -78,7 +87,7 @@ func Validate() error {
 		RequireBelow(SiteRoundTrip, ChoiceWaitTime, "a choice would skip a pool whose units are in another site"),
 		RequireBelow(ReleaseTimeBudget, MaxReservationTime, "a request would stop waiting for the release that it has reserved"),
 		RequireBelow(MaxReservationTime, StarvationTime, "a request would pause the invalidation that it waits for"),
-		RequireBelow(StarvationTime+MaxInvalidationPause, ShardCallTimeout, "a request would time out during its own pause"),
+		RequireBelow(StarvationTime+MaxInvalidationPause+MaxPauseExtension, ShardCallTimeout, "a request would time out during its own pause"),
 		RequireBelow(MaxProgressTime, ShardCallTimeout, "a call that arrives at a heal would time out"),
 		RequireBelow(ShardCallTimeout+SiteRoundTrip, NodeCallTimeout, "the shard's response, which names the cause, would be lost"),
 		RequireBelow(NodeCallTimeout, ProxyCallTimeout, "the node's response, which names the cause, would be lost"),

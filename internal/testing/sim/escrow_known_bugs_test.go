@@ -8,7 +8,6 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
-	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // See journal/bug-release-waits-for-heal.md.
@@ -80,19 +79,6 @@ func TestAssumptionSuspendThatBothClocksMissCausesNoRefusal(t *testing.T) {
 		}
 		resume()
 		sale.requireNoRefusalAtHolder()
-	})
-}
-
-// See journal/bug-timeouts-under-excess-demand.md. About one seed in seven fails.
-func TestKnownBugExcessDemandOnSlowLinksIsDecided(t *testing.T) {
-	longtest.SkipByDefault(t)
-	t.Parallel()
-	knownbug.ExpectFailure(t, "expected no timeout", func(t *testing.T) {
-		for seed := range uint64(100) {
-			if timeoutCount := countTimeoutsUnderExcessDemand(t, seed, 330*time.Millisecond, 500*time.Millisecond); timeoutCount > 0 {
-				t.Fatalf("seed=%d: timeoutCount=%d, expected no timeout", seed, timeoutCount)
-			}
-		}
 	})
 }
 

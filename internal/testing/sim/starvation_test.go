@@ -304,6 +304,16 @@ func TestPauseEndsInvalidationsOnSlowLinks(t *testing.T) {
 	}
 }
 
+// See journal/bug-timeouts-under-excess-demand.md.
+func TestExcessDemandOnSlowLinksIsDecided(t *testing.T) {
+	longtest.SkipByDefault(t)
+	runSeeds(t, 100, func(t *testing.T, seed uint64) {
+		if timeoutCount := countTimeoutsUnderExcessDemand(t, seed, 330*time.Millisecond, 500*time.Millisecond); timeoutCount > 0 {
+			t.Errorf("timeoutCount=%d, expected no timeout", timeoutCount)
+		}
+	})
+}
+
 // Each burn gives the origin slack. If the next raise takes that, no floor rises far enough for a refusal.
 func TestRaisesDoNotStarveDecreases(t *testing.T) {
 	longtest.SkipByDefault(t)
