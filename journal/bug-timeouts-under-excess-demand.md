@@ -26,7 +26,21 @@ Simulator, 100 seeds of `countTimeoutsUnderExcessDemand`, each with about 1,750 
 
 **Test.** `TestPauseEndsInvalidationsOnSlowLinks` failed before.
 
-## Still open
+## Above 330 ms
 
-Above 330 ms, about one request in 1,200 still times out in this load; the timeout of 3 s is then six to nine round trips. The remaining cause was not traced.
-`TestKnownBugExcessDemandOnSlowLinksIsDecided` shows it.
+About one request in 1,200 still timed out. A model that reproduced it traced the cause: after each batch of raises and releases, the remaining units pass from site to site behind claims that are half a round trip old,
+and the pause of 1.5 s ended before they had settled.
+
+**Fix.** A pause lasts five round trips, from 1.5 s up to 2.5 s. A shard that is about to forward its units first grants each request for one pool that they cover and that has waited 450 ms.
+
+| Simulator, round trips of 500 ms | Timeouts |
+| --- | --- |
+| Before | 62 in 4 of 12 seeds |
+| The second change alone | 23 in 3 of 12 |
+| The first alone | 25 in 6 of 92 |
+| Both | 1 in 80 |
+
+**Cost.** On round trips above 300 ms, starving buyers postpone a release, an expiry or a raise by up to 1 s more.
+
+**Test.** `TestExcessDemandOnSlowLinksIsDecided` failed before. It covers 330 to 500 ms. From 500 ms on the pause no longer grows, because the postponed calls would time out themselves.
+`TestKnownBugExcessDemandOnVerySlowLinksIsDecided` shows what remains.

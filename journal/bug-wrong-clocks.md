@@ -3,7 +3,8 @@
 **Found by** a model that listed the documented limits. The first is open, and the second fixed. Both were tried only in the simulator.
 
 **A suspend that both clocks miss.** The resumed site uses leases that have expired, for up to 1.5 s. Its inputs are those of a site that never stopped, so no local
-rule helps. Only a round trip to every site for each refusal would, which [leases exist to avoid](suspended-clocks.md). That was not built.
+rule helps. Only a round trip to every site for each refusal would, which [leases exist to avoid](suspended-clocks.md).
+It was [built and rejected](suspended-clocks.md#a-round-trip-per-refusal).
 `TestAssumptionSuspendThatBothClocksMissCausesNoRefusal` shows it.
 
 **A forward jump of the wall clock** expired holds early, and their confirms got `409 expired`. A leader now remembers its readings before each jump of 100 ms or

@@ -18,3 +18,18 @@ So a leader keeps one timestamp, and a lease counts only if it was requested aft
 The gain accumulates, so that many short suspends are detected. It decays at 1/16 of elapsed time, because a tolerated difference in rate would otherwise expire all leases several times a second.
 
 If both clocks stop and the wall clock is corrected only later, nothing local reveals the suspend. Only a round trip per refusal would, which is the cost that leases exist to avoid.
+
+## A round trip per refusal
+
+That was built as an experiment. A refusal used only floors that had been requested after its call arrived. Brokers batched those requests every 10 ms, and told members which of their requests the floors followed.
+`TestAssumptionSuspendThatBothClocksMissCausesNoRefusal` then saw no false refusal. The runs on real processes had four cores of a busy machine.
+
+| Measure | Leases | A round trip per refusal |
+| --- | --- | --- |
+| Simulator: median refusal in `TestSteadyReleasesDoNotStarveRefusals` | 5 ms | 82 ms |
+| Nine nodes, 15,000 attempts/s on 100 pools that sell out, round trips up to 150 ms: late refusals' p99, two runs | 54 and 58 ms | 295 and 334 ms |
+| The same: rebalancing messages per response | 0.18 | 0.79 and 0.84 |
+| 6,000 choices/s on a sold-out venue: decided calls, one run each | 98 and 100% | 80% |
+| Five healthy sites at 500 ms with excess demand: `503 timeout` in 10,000 calls | 22, and 0 with the [longer pause](bug-timeouts-under-excess-demand.md) | 438, and 559 |
+
+The last row breaks the promise of progress without any fault, so the change was dropped. Why the simulator's similar load had no timeout was not traced. Three tests of the waits and packets of sold-out pools failed too.

@@ -8,6 +8,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
+	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // See journal/bug-release-waits-for-heal.md.
@@ -98,5 +99,18 @@ func TestKnownBugHealthyShardIsReachableOnSlowLinks(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "home_unreachable", func(t *testing.T) {
 		requireRefusalsOnIdleRoutes(t, 0, 900*time.Millisecond, 900*time.Millisecond)
+	})
+}
+
+// See journal/bug-timeouts-under-excess-demand.md.
+func TestKnownBugExcessDemandOnVerySlowLinksIsDecided(t *testing.T) {
+	longtest.SkipByDefault(t)
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected no timeout", func(t *testing.T) {
+		for seed := range uint64(100) {
+			if timeoutCount := countTimeoutsUnderExcessDemand(t, seed, 700*time.Millisecond, 700*time.Millisecond); timeoutCount > 0 {
+				t.Fatalf("seed=%d: timeoutCount=%d, expected no timeout", seed, timeoutCount)
+			}
+		}
 	})
 }
