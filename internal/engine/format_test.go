@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/storage/disk"
@@ -130,8 +131,10 @@ func TestStoredDirectoriesOpen(t *testing.T) {
 		closeStored()
 		stored, closeStored = openSingleNode(t, storedPath)
 		stored.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: "held"}) // The shard time starts with the replica.
-		stored.now = Time{Monotonic: stored.now.Monotonic + time.Minute, WallMillis: stored.now.WallMillis + 60_000}
-		stored.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: "held"})
+		for _, jump := range []time.Duration{time.Minute, timing.ExpiryGracePeriod} {       // The first is a stall.
+			stored.now = Time{Monotonic: stored.now.Monotonic + jump, WallMillis: stored.now.WallMillis + jump.Milliseconds()}
+			stored.execute(protocol.Request{Operation: protocol.OperationGetGrant, ID: "held"})
+		}
 		report := stored.execute(protocol.Request{Operation: protocol.OperationReadPools, Query: &protocol.Query{}}).Report
 		if expected := []protocol.PoolCounters{{Pool: "show", Limit: 217, Allocated: 202, Free: 15, KnownLimit: protocol.KnownLimit{Version: 1, Limit: 217}}}; report == nil || !reflect.DeepEqual(report.Pools, expected) {
 			t.Errorf("%s: report=%+v after the hold expired, expected %+v", archivePath, report, expected)
