@@ -108,7 +108,7 @@ Also model-labelled. It added four disasters to the promise check, whose oracles
 | The scan for lost claims skipped the mints of formats 1 to 5. If a site was lost before its first copy, a cancel could take the id of a raise that the file lacked | Such a mint is imported without its parameters |
 
 The failpoint `remote_replay_not_deferred` fails `site-lost-after-cut`: the file omits remotely durable grants, which the copies then lack.
-The check also showed a finished open that a new incarnation lacked until the settlement. That costs only a `423`, which is not saved, and stays.
+The check also showed a finished open that a new incarnation lacked until the settlement. That was [fixed later](bug-recovered-site-lacked-open.md).
 
 ## Former machines displaced their successors
 

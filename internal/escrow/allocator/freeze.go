@@ -49,7 +49,7 @@ func (leader *leader) isIDFrozen(id string) bool {
 
 // deferUntilSettled reports whether it has taken over a call at a frozen shard.
 func (leader *leader) deferUntilSettled(current *call) bool {
-	if !leader.needsSettlement(&current.request) || failpoint.IsEnabled("inherited_id_decided") {
+	if !leader.needsSettlement(&current.request) && !leader.awaitsInheritedSale(&current.request) || failpoint.IsEnabled("inherited_id_decided") {
 		return false
 	}
 	if current.request.Operation == protocol.OperationExpire {

@@ -37,6 +37,8 @@ type leader struct {
 	ownIDPrefix string
 	// frozenExpiries are the ids of the inherited holds that ledger.PopDueHold has returned before the activation.
 	frozenExpiries []string
+	// nextInheritedSaleQueries has, by pool, the time of a frozen shard's next query, or deadline.Never after a reply.
+	nextInheritedSaleQueries map[string]time.Duration
 }
 
 func newLeader(now Time, config Config, loaded *ledger.Ledger) *leader {

@@ -142,6 +142,7 @@ func (controller *saleController) applySaleChange(pool *pool, previous protocol.
 
 func (controller *saleController) handleSaleNotice(pool *pool, from topology.ShardID, notice protocol.PoolNotice) {
 	controller.mergeSale(pool, notice.CreatedLimit, notice.Sale)
+	controller.endInheritedSaleQuery(pool.name, from)
 	if notice.Kind == protocol.PoolNoticeSale {
 		notice.Kind, notice.Sale = protocol.PoolNoticeSaleAck, pool.rights.Account.GetSale()
 		controller.sendPoolNotice(from, notice)

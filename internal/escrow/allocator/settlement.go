@@ -181,5 +181,5 @@ func (settler *settler) activateShard() {
 	for _, id := range settler.frozenExpiries {
 		settler.postponedExpiries.Set(id, settler.now.Monotonic)
 	}
-	settler.frozenExpiries, settler.pagedImport = nil, protocol.Import{}
+	settler.frozenExpiries, settler.nextInheritedSaleQueries, settler.pagedImport = nil, nil, protocol.Import{}
 }
