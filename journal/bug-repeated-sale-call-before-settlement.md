@@ -7,7 +7,10 @@ of that close executed again. The pool stayed closed, although the settlement's 
 
 **Cause.** A recovered shard takes sale calls at once, and cannot tell the repeat from a new call. `addLostSaleCalls` then finds the id known, and leaves its new stamp.
 
-**Open.** No fix was tried. Refusing sale calls until the settlement would leave no way to close a pool that sells. The settlement could instead lower the stamp of such an id,
-which needs a new rule for merging the shards' lists of calls.
+**Fix.** If no shard survives, only a close executes before the settlement. No shard has units to sell then, so the others can wait.
+A close since the recovery that precedes a lost call in the file was a repeat, and gets a stamp below that call's. A merge already keeps an id's lower stamp.
 
-**Test.** `TestKnownBugRepeatOfALostOpenUndoesALaterClose`. The promise check exempts it in `isRepeatedBeforeSettlement`.
+**Still open.** The repeat of a lost close is not marked as a replay, and is in force until the settlement. Refusing it would also refuse the new close that keeps a restored pool from selling.
+
+**Test.** `TestRepeatOfALostOpenUndoesNoLaterClose`, `TestRepeatOfALostCloseUndoesNoLaterOpen`; for the open part, `TestKnownBugRepeatOfALostCloseIsNoReplayBeforeTheSettlement`.
+The promise check exempts such repeats in `isRepeatedBeforeSettlement`.

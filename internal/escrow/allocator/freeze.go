@@ -71,7 +71,10 @@ func (leader *leader) needsSettlement(request *protocol.Request) bool {
 	case operation == protocol.OperationReadPools || operation == protocol.OperationReadChanges:
 		return false
 	case operation.IsSaleCall():
-		return leader.ledger.GetPool(request.Pool) == nil
+		// Without a survivor, the call may repeat a lost one, and undo a later close. No shard has units to sell meanwhile.
+		account := leader.ledger.GetPool(request.Pool)
+		_, isKnown := account.FindSaleCall(request.Query.SaleCallID)
+		return account == nil || !isKnown && operation != protocol.OperationClosePool && len(leader.listSalePeers()) == 0
 	case operation.GetProperties().Executor != protocol.ExecutorHome && operation != protocol.OperationExpire:
 		return true
 	case !leader.isIDFrozen(request.ID):

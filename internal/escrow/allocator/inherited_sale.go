@@ -54,10 +54,10 @@ func (leader *leader) queryInheritedSale(name string) (isWaiting bool) {
 	return leader.nextInheritedSaleQueries[name] != deadline.Never
 }
 
-// listSalePeers returns, for each initial site, one of the shards with the lowest recovery number, if that is below this shard's.
+// listSalePeers returns, for each site, one of the shards with the lowest recovery number, if that is below this shard's.
 // Every shard has a call that has succeeded.
 func (leader *leader) listSalePeers() []topology.ShardID {
-	shards, minNumber := leader.Cluster.LimitToMapVersion(0).ListShards(), leader.ledger.GetRecoveryNumber(leader.shard)-1
+	shards, minNumber := leader.Cluster.LimitToMapVersion(leader.GetMapVersion()).ListShards(), leader.ledger.GetRecoveryNumber(leader.shard)-1
 	for _, shard := range shards {
 		minNumber = min(minNumber, leader.ledger.GetRecoveryNumber(shard))
 	}

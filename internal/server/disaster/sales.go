@@ -23,14 +23,15 @@ func (s *settlement) addRecordedSales() {
 }
 
 // addLostSaleCalls stamps them in the order of the file, above the inherited calls and below those since the recovery. An
-// unknown call that precedes a known one of its kind is superseded, and gets a stamp below all others.
+// unknown call that precedes a known one of its kind is superseded, and gets a stamp below all others. A call since the
+// recovery that precedes a lost one is a repeat, so it is stamped again: a merge keeps the lower stamp.
 func (pool *poolSum) addLostSaleCalls(requests []*protocol.Request, startedAtMillis int64) {
-	isKnown, isListed := map[[16]byte]bool{}, map[[16]byte]bool{}
+	isKnown, isInherited, isListed := map[[16]byte]bool{}, map[[16]byte]bool{}, map[[16]byte]bool{}
 	var latestMillis int64
 	for _, sale := range pool.Sales {
 		for _, call := range sale.Calls {
 			if isKnown[call.IDHash] = true; call.TimeMillis < startedAtMillis {
-				latestMillis = max(latestMillis, call.TimeMillis)
+				isInherited[call.IDHash], latestMillis = true, max(latestMillis, call.TimeMillis)
 			}
 		}
 	}
@@ -41,12 +42,13 @@ func (pool *poolSum) addLostSaleCalls(requests []*protocol.Request, startedAtMil
 			calls, isListed[call.IDHash] = append(calls, call), true
 		}
 	}
-	lost, isSuperseded := &protocol.Sale{}, map[bool]bool{}
+	lost, isSuperseded, hasLaterLostCall := &protocol.Sale{}, map[bool]bool{}, map[bool]bool{}
 	for index, call := range slices.Backward(calls) {
-		if isKnown[call.IDHash] {
+		if isKnown[call.IDHash] && (isInherited[call.IDHash] || !hasLaterLostCall[call.IsPlacement]) {
 			isSuperseded[call.IsPlacement] = true
 			continue
 		}
+		hasLaterLostCall[call.IsPlacement] = true
 		if call.TimeMillis = int64(index) + 1; !isSuperseded[call.IsPlacement] {
 			call.TimeMillis += latestMillis
 		}
