@@ -8,6 +8,11 @@
 
 A random tag in the cursor would not do: event ids and grant ids have the number too.
 
-**Cost.** The first restore has incarnation 17. A number can still repeat if the file lacks more than 16 recoveries, if two restores with that file use different copies of the backup, or if a cluster of one site is first recovered without `--from`.
+A cluster of one site lists no log before its retirement, so at first only `--from` marked its restore. Each node now also reports whether a replica has applied an entry. Watermarks do not count, since they outlast an emptied directory.
 
-**Tests.** `TestRestoreOfEveryNodeSkipsTheRecoveryNumbersThatMayBeLost`. `TestRestoreWholeCluster` now expects incarnation 17.
+**Cost.** The first restore has incarnation 17.
+
+**No fix in this format.** A number can still repeat if the file lacks more than 16 recoveries, or if two restores with that file use different copies of the backup. The command's inputs are then the same as without the lost recoveries,
+so only a clock or a random number could differ. A position has 12 bits for the number, which is too few for either, and a larger gap only uses the numbers up sooner.
+
+**Tests.** `TestRestoreOfEveryNodeSkipsTheRecoveryNumbersThatMayBeLost` and `TestRecoveryOfEmptyNodesWithoutABackupSkipsTheNumberOfALostRecovery`. `TestRestoreWholeCluster` now expects incarnation 17.

@@ -9,8 +9,10 @@ survivor's intact disk empty, and advised a bootstrap. With two dead nodes it al
 The survivor was not ready because of its stopped shards, and got the remedy of a node that is catching up.
 
 **Fix.** Each advice to recover counts the site's running hosts, and begins with the replacement if they are too few. A recovered shard without a log has its own finding, which names
-the voters that it waits for. A node with a replica of a stopped shard has no finding of its own. `cluster recover` itself still records a recovery without three running hosts, and a repeat finishes it.
+the voters that it waits for. A node with a replica of a stopped shard has no finding of its own.
+`cluster recover` now adds no recovery until every first voter responds, and names those that do not. Meanwhile it checks again whether the shards serve, since the missing nodes may return with their disks.
+With `--force` it records the recovery at once, because that stops a shard which may oversell.
 
 **Cost.** The texts of some findings have changed.
 
-**Tests.** Those of `clusterstatus/advice_test.go`, and the browser test "leads from two lost machines to a settled site".
+**Tests.** `TestRecoveryIsRecordedOnlyWithEnoughRunningHosts`, those of `clusterstatus/advice_test.go`, and the browser test "leads from two lost machines to a settled site".

@@ -108,6 +108,11 @@ func recoverShards(command *cobra.Command, flags *remoteFlags, file *config.File
 	if slices.ContainsFunc(results, func(result disaster.ShardResult) bool { return result.NeedsSettlement }) {
 		defer command.PrintErrln("Next, export the shop's calls from a minute before the earliest KNOWN UNTIL or restored snapshot, and run `escrowd cluster settle --calls FILE --dry-run`.")
 	}
+	for _, result := range results {
+		if result.IsUncreated {
+			command.PrintErrf("Shard %s was never created, so it has lost nothing. Run `escrowd cluster bootstrap` to create it.\n", result.Shard)
+		}
+	}
 	return (&remote{command: command, isJSON: flags.isJSON}).printResult(results, makeRecoveryTable(results))
 }
 

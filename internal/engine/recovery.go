@@ -108,6 +108,7 @@ func (engine *Engine) executeNodeStep(token uint64, request *protocol.RecoveryRe
 			report.Problem = "it is still retiring a replica, or verifying an off-site copy"
 		}
 		report.HolderRecords, report.ImportVersion = engine.copies.ListHolderRecords(), protocol.ImportVersion
+		report.Data = engine.describeNodeData()
 		report.MaxClusterVersion = engine.versionGate.supported.Max
 		report.CopyAges = append(engine.copies.ListCopyAges(engine.now.Monotonic), engine.replicas.ListRetiredLogAges(engine.now.Monotonic)...)
 		report.OutdatedPeers = slices.DeleteFunc(slices.Sorted(maps.Keys(engine.retirements.outdatedPeers)), func(peer topology.NodeID) bool { return !engine.isPeerOutdated(peer) })
@@ -132,6 +133,12 @@ func (engine *Engine) executeNodeStep(token uint64, request *protocol.RecoveryRe
 		report.Problem, report.IsFinal = fmt.Sprintf("step=%d is unknown", request.Step), true
 	}
 	respond()
+}
+
+func (engine *Engine) describeNodeData() *protocol.NodeData {
+	data := &protocol.NodeData{KnownShards: slices.DeleteFunc(engine.config.Cluster.ListShards(), func(id topology.ShardID) bool { return !engine.replicas.MayHaveBeenCreated(id) })}
+	engine.replicas.RangeAppliedIndexes(func(_ topology.ShardID, index uint64) { data.HasReplicaLog = data.HasReplicaLog || index > 0 })
+	return data
 }
 
 // listStoredLogs returns the record logs on this node from which a new incarnation can start.

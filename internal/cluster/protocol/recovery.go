@@ -4,7 +4,7 @@ import "github.com/escrowd/escrowd/internal/cluster/topology"
 
 //go:generate go tool msgp -file recovery.go -io=false -tests=false
 //msgp:vartuple RecoveryRequest RecoveryReport StoredLog RecoveryPool Settlement Import ImportedCall ImportResult Retirement
-//msgp:vartuple ImportProbe
+//msgp:vartuple ImportProbe NodeData
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace SiteSet with:uint64
@@ -145,6 +145,16 @@ type RecoveryReport struct {
 	StartedAtMillis int64
 	// WallMillis accompanies Phase. It is the Unix time of the leader, or 0 at an earlier release.
 	WallMillis int64
+	// Data accompanies Logs. It is nil at an earlier build.
+	Data *NodeData
+}
+
+// NodeData describes what a node has of the current incarnations.
+type NodeData struct {
+	// KnownShards are those of which it has evidence of a commit. A watermark counts, and outlasts the disk.
+	KnownShards []topology.ShardID
+	// HasReplicaLog is set if a replica has applied an entry.
+	HasReplicaLog bool
 }
 
 // StoredLog describes the committed record log of one incarnation, up to the end of a batch.

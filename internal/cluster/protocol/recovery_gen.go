@@ -843,6 +843,83 @@ func (z *ImportedCall) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *NodeData) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KnownShards)))
+	for za0001 := range z.KnownShards {
+		o = msgp.AppendUint32(o, uint32(z.KnownShards[za0001]))
+	}
+	o = msgp.AppendBool(o, z.HasReplicaLog)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NodeData) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownShards")
+			return
+		}
+		if zb0002 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.KnownShards) >= int(zb0002) {
+			z.KnownShards = (z.KnownShards)[:zb0002]
+		} else {
+			z.KnownShards = make([]topology.ShardID, zb0002)
+		}
+		for za0001 := range z.KnownShards {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KnownShards", za0001)
+					return
+				}
+				z.KnownShards[za0001] = topology.ShardID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasReplicaLog, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasReplicaLog")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NodeData) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.KnownShards) * (msgp.Uint32Size)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z RecoveryPhase) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -1036,8 +1113,8 @@ func (z *RecoveryPool) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendString(o, z.Problem)
 	o = msgp.AppendBool(o, z.IsFinal)
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
@@ -1120,6 +1197,17 @@ func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.StartedAtMillis)
 	o = msgp.AppendInt64(o, z.WallMillis)
+	if z.Data == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Data.KnownShards)))
+		for za0009 := range z.Data.KnownShards {
+			o = msgp.AppendUint32(o, uint32(z.Data.KnownShards[za0009]))
+		}
+		o = msgp.AppendBool(o, z.Data.HasReplicaLog)
+	}
 	return
 }
 
@@ -1483,6 +1571,72 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Data = nil
+		} else {
+			if z.Data == nil {
+				z.Data = new(NodeData)
+			}
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Data")
+				return
+			}
+			for zb0014 > 0 {
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Data", "KnownShards")
+					return
+				}
+				if zb0015 > z5bbecee9limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Data.KnownShards) >= int(zb0015) {
+					z.Data.KnownShards = (z.Data.KnownShards)[:zb0015]
+				} else {
+					z.Data.KnownShards = make([]topology.ShardID, zb0015)
+				}
+				for za0009 := range z.Data.KnownShards {
+					{
+						var zb0016 uint32
+						zb0016, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Data", "KnownShards", za0009)
+							return
+						}
+						z.Data.KnownShards[za0009] = topology.ShardID(zb0016)
+					}
+				}
+				if zb0014--; zb0014 == 0 {
+					break
+				}
+				z.Data.HasReplicaLog, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Data", "HasReplicaLog")
+					return
+				}
+				if zb0014--; zb0014 == 0 {
+					break
+				}
+				for ; zb0014 > 0; zb0014-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1532,6 +1686,11 @@ func (z *RecoveryReport) Msgsize() (s int) {
 		s += z.CopyAges[za0008].Msgsize()
 	}
 	s += msgp.Int64Size + msgp.Int64Size
+	if z.Data == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.ArrayHeaderSize + (len(z.Data.KnownShards) * (msgp.Uint32Size)) + msgp.BoolSize
+	}
 	return
 }
 

@@ -12,8 +12,12 @@ import (
 // CanCreateShard reports whether every voter and witness has responded, and none knows of a commit. A damaged disk
 // may have known of one. A recovery follows the loss of disks and witnesses, so it relies on the registrars for those.
 func (s *State) CanCreateShard() bool {
-	return !s.KnowsOfCommit() && (!s.GetMark().isKnownLoss() || s.RecoveryNumber > 0) &&
-		s.Newest.HasMember(s.ID) && len(s.listNodesMissingForCreation()) == 0 && s.awaitEvidence()
+	return !s.MayHaveBeenCreated() && s.Newest.HasMember(s.ID) && len(s.listNodesMissingForCreation()) == 0 && s.awaitEvidence()
+}
+
+// MayHaveBeenCreated reports whether this replica's evidence or mark prevents a creation.
+func (s *State) MayHaveBeenCreated() bool {
+	return s.KnowsOfCommit() || s.GetMark().isKnownLoss() && s.RecoveryNumber == 0
 }
 
 // KnowsOfCommit reports whether any evidence shows a committed entry.

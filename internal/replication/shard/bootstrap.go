@@ -111,3 +111,11 @@ func (r *replica) recordJoinedVoter(id group.MemberID, response *recovery.PollRe
 		r.election.deadline = r.manager.clock
 	}
 }
+
+// MayHaveBeenCreated reports whether this node has evidence that would prevent a creation of shard.
+func (m *ReplicaManager) MayHaveBeenCreated(shard topology.ShardID) bool {
+	if r := m.findReplica(shard); r != nil && r.recovery.MayHaveBeenCreated() {
+		return true
+	}
+	return m.witness.getEvidence(shard).Merge(m.loadWatermarkEvidence(shard)).Committed.Index > 0
+}

@@ -212,15 +212,20 @@ func (c *Coordinator) checkNodes(includesPeers bool) (err error) {
 			outdated = append(outdated, report.OutdatedPeers...)
 		}
 	}
-	var names []string
-	for _, node := range slices.Compact(slices.Sorted(slices.Values(outdated))) {
-		names = append(names, c.Cluster.FormatNode(node))
-	}
 	switch {
 	case len(c.nodes) == 0:
 		return errors.New("no node of the configuration responds at its client_address")
-	case len(names) > 0:
-		return fmt.Errorf("nodes=%s %w", strings.Join(names, ","), ErrOutdatedNodes)
+	case len(outdated) > 0:
+		return fmt.Errorf("nodes=%s %w", c.formatNodes(outdated), ErrOutdatedNodes)
 	}
 	return err
+}
+
+// formatNodes lists each node once, in order.
+func (c *Coordinator) formatNodes(nodes []topology.NodeID) string {
+	var names []string
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
+		names = append(names, c.Cluster.FormatNode(node))
+	}
+	return strings.Join(names, ",")
 }

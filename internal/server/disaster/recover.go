@@ -1,6 +1,7 @@
 package disaster
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,6 +15,8 @@ const stoppedShardTimeout = 3 * time.Second
 
 // firstCopyTimeout outlasts an election and the selection of a holder, and bounds the delay of a forced recovery.
 const firstCopyTimeout = 5 * time.Second
+
+var errTooFewHosts = errors.New("do not respond, and their site has too few other hosts for a new incarnation; start them, or use `escrowd node replace`. No recovery was added")
 
 // RecoverOptions are the parameters of Recover.
 type RecoverOptions struct {
@@ -42,6 +45,8 @@ type ShardResult struct {
 	NeedsSettlement bool `json:"needs_settlement"`
 	// KnownUntil is the time after which commits may be lost, or zero. The shop's records are needed from then on.
 	KnownUntil time.Time `json:"known_until,omitzero"`
+	// IsUncreated is set for an added shard that has nothing to recover, and needs a bootstrap.
+	IsUncreated bool `json:"uncreated,omitzero"`
 }
 
 func (c *Coordinator) describeShard(shard topology.ShardID, report *protocol.RecoveryReport) ShardResult {
@@ -52,7 +57,11 @@ func (c *Coordinator) describeShard(shard topology.ShardID, report *protocol.Rec
 
 // Recover retires those of options.Shards that do not serve. It returns once their new incarnations have inherited their records.
 func (c *Coordinator) Recover(options RecoverOptions) ([]ShardResult, error) {
-	shards, err := c.retireShards(options)
+	startedAt := c.Environment.GetTime()
+	shards, uncreated, err := c.retireShards(options)
+	for errors.Is(err, errTooFewHosts) && c.awaitRetry(startedAt) { // The shards may serve again once those nodes run.
+		shards, uncreated, err = c.retireShards(options)
+	}
 	if err == nil {
 		err = c.createShards(shards)
 	}
@@ -67,11 +76,15 @@ func (c *Coordinator) Recover(options RecoverOptions) ([]ShardResult, error) {
 	for index, current := range tasks {
 		current.handleReport = (&logCopier{Coordinator: c, options: &options, result: &results[index]}).handleReport
 	}
-	return results, c.runTasks(tasks)
+	err = c.runTasks(tasks)
+	for _, shard := range uncreated {
+		results = append(results, ShardResult{Shard: c.Cluster.FormatShard(shard), IsUncreated: true})
+	}
+	return results, err
 }
 
-// retireShards returns options.Shards, and the others of a pending recovery.
-func (c *Coordinator) retireShards(options RecoverOptions) (shards []topology.ShardID, err error) {
+// retireShards returns options.Shards without the uncreated ones, and the others of a pending recovery.
+func (c *Coordinator) retireShards(options RecoverOptions) (shards, uncreated []topology.ShardID, err error) {
 	isPending := func(shard topology.ShardID) bool {
 		return options.IsPending && c.Cluster.CountRecoveries() > 0 && c.Cluster.GetRecoveryNumber(shard) == c.Cluster.CountRecoveries()
 	}
@@ -81,23 +94,45 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards []topology.Sh
 		err = c.adoptClusterVersion(options.Sources)
 	}
 	if err == nil && !options.IsForced {
-		retired, err = c.listStoppedShards(retired, stoppedShardTimeout, nil)
+		if uncreated, err = c.listUncreatedShards(retired); err == nil {
+			isUncreated := func(shard topology.ShardID) bool { return slices.Contains(uncreated, shard) }
+			shards = slices.DeleteFunc(shards, isUncreated)
+			retired, err = c.listStoppedShards(slices.DeleteFunc(retired, isUncreated), stoppedShardTimeout, nil)
+		}
 	} else if err == nil && !options.AcceptsLoss {
 		err = c.awaitHolderRecords(retired)
 	}
 	if err != nil || len(retired) == 0 {
-		return shards, err
+		return shards, uncreated, err
 	}
 	// A pending recovery whose shards are not all created must not be followed by another without them.
 	retired = slices.DeleteFunc(slices.Clone(shards), func(shard topology.ShardID) bool { return !isPending(shard) && !slices.Contains(retired, shard) })
-	next, err := c.skipLostRecoveries(&options).AppendRecovery(retired, func(node topology.NodeID) bool { return c.nodes[node] != nil })
+	next, err := c.planRecovery(retired, &options)
 	if err == nil {
 		c.Cluster, err = next, options.SaveRecovery(next)
 	}
 	if err == nil {
 		err = c.surveyNodes(false)
 	}
-	return shards, err
+	return shards, uncreated, err
+}
+
+// planRecovery returns the layout with a recovery of shards. It fails unless all first voters respond, since the creation
+// needs each. A forced recovery is exempt, because it may have to stop a shard that oversells.
+func (c *Coordinator) planRecovery(shards []topology.ShardID, options *RecoverOptions) (*topology.Cluster, error) {
+	isRunning := func(node topology.NodeID) bool { return c.nodes[node] != nil }
+	next, err := c.skipLostRecoveries(options).AppendRecovery(shards, isRunning)
+	if err != nil || options.IsForced {
+		return next, err
+	}
+	var stoppedNodes []topology.NodeID
+	for _, shard := range shards {
+		stoppedNodes = append(stoppedNodes, slices.DeleteFunc(slices.Clone(next.GetFoundingReplicas(shard)), isRunning)...)
+	}
+	if len(stoppedNodes) > 0 {
+		return nil, fmt.Errorf("nodes=%s %w", c.formatNodes(stoppedNodes), errTooFewHosts)
+	}
+	return next, nil
 }
 
 // awaitHolderRecords lets shards that serve finish their first off-site copy, as after a creation or an upgrade. A retired

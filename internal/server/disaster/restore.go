@@ -56,7 +56,10 @@ func (c *Coordinator) adoptClusterVersion(sources []Source) error {
 // the configuration lacks recoveries. Their numbers are in cursors, event ids and grant ids, so empty recoveries take them.
 func (c *Coordinator) skipLostRecoveries(options *RecoverOptions) *topology.Cluster {
 	hasLogs := slices.ContainsFunc(c.listRespondingNodes(), func(node topology.NodeID) bool { return len(c.nodes[node].Logs) > 0 })
-	if hasLogs || len(options.Sources) == 0 && len(c.Cluster.Sites) == 1 { // Only a cluster of several sites always lists logs: its copies.
+	hasData := slices.ContainsFunc(c.listRespondingNodes(), func(node topology.NodeID) bool {
+		return c.nodes[node].Data == nil || c.nodes[node].Data.HasReplicaLog
+	})
+	if hasLogs || hasData && len(options.Sources) == 0 && len(c.Cluster.Sites) == 1 { // Only a cluster of several sites always lists logs: its copies.
 		return c.Cluster
 	}
 	count := c.Cluster.CountRecoveries()

@@ -32,12 +32,17 @@ type ShardBackup struct {
 func (c *Coordinator) NewShardBackup(backup *Backup, shard topology.ShardID) *ShardBackup {
 	b := &ShardBackup{coordinator: *c, backup: backup.UseFS(backup.fs)}
 	b.task, b.coordinator.nodes = task{shard: shard, handleReport: b.handleReport}, map[topology.NodeID]*protocol.RecoveryReport{}
-	for index, node := range c.Cluster.Sites[shard.GetSiteIndex()].Nodes {
+	b.coordinator.addSiteNodes(shard.GetSiteIndex())
+	return b
+}
+
+// addSiteNodes lets steps go to a site's nodes without a survey.
+func (c *Coordinator) addSiteNodes(siteIndex int) {
+	for index, node := range c.Cluster.Sites[siteIndex].Nodes {
 		if !node.IsRemoved() {
-			b.coordinator.nodes[topology.MakeNodeID(shard.GetSiteIndex(), index)] = nil
+			c.nodes[topology.MakeNodeID(siteIndex, index)] = nil
 		}
 	}
-	return b
 }
 
 // Close leaves the Backup open.
@@ -50,6 +55,9 @@ func (b *ShardBackup) RunPass() (addedBytes int64, err error) {
 		return 0, err
 	}
 	if err = b.backup.syncCopy(b.target); err != nil { // A new copy gets its state file before any record.
+		return 0, err
+	}
+	if isUnregistered, err := b.isUnregistered(); isUnregistered || err != nil {
 		return 0, err
 	}
 	b.requiredLength, b.addedBytes = 0, 0
@@ -70,6 +78,25 @@ func (b *ShardBackup) RunPass() (addedBytes int64, err error) {
 		err = fmt.Errorf("%w: %w", ErrBackupIncomplete, readErr)
 	}
 	return b.addedBytes, err
+}
+
+// isUnregistered reports whether the shard has never served, and so has no records. It asks the first shard of each site.
+func (b *ShardBackup) isUnregistered() (bool, error) {
+	coordinator := b.coordinator
+	if b.target.GetState().End.Length > 0 {
+		return false, nil
+	}
+	var registrars []topology.ShardID
+	coordinator.nodes = map[topology.NodeID]*protocol.RecoveryReport{}
+	for siteIndex := range coordinator.Cluster.Sites {
+		registrars = append(registrars, topology.MakeShardID(siteIndex, 0))
+		coordinator.addSiteNodes(siteIndex)
+	}
+	unregistered, err := coordinator.listUnregisteredShards([]topology.ShardID{b.task.shard}, registrars)
+	if err != nil {
+		return false, fmt.Errorf("%w: %w", ErrBackupIncomplete, err)
+	}
+	return len(unregistered) > 0, nil
 }
 
 func (b *ShardBackup) makeRequest() protocol.RecoveryRequest {

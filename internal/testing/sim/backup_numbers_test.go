@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/disaster"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
@@ -73,4 +74,20 @@ func TestRestoredClusterHasTheVersionOfItsBackup(t *testing.T) {
 		}
 		scenario.finish()
 	}
+}
+
+// A cluster of one site has no off-site copy whose absence would show that a recovery is a restore.
+func TestRecoveryOfEmptyNodesWithoutABackupSkipsTheNumberOfALostRecovery(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3}, SkipsStateChecks: true}, 90)
+	shards := scenario.cluster.ListShards()
+	scenario.restoreShards(disaster.RecoverOptions{Shards: shards, IsForced: true})
+	lostNumber := scenario.cluster.GetRecoveryNumber(0)
+	scenario.require(lostNumber == 1, "recoveryNumber=%d on intact disks, expected 1", lostNumber)
+	scenario.Destroy(initialVoters...)
+	scenario.editCluster(func(cluster *topology.Cluster) { cluster.Recoveries = nil }) // As in the backup's file.
+	scenario.startNodes(initialVoters)
+	_, err := scenario.Recover(disaster.RecoverOptions{Shards: shards, AcceptsLoss: true})
+	number := scenario.cluster.GetRecoveryNumber(0)
+	scenario.require(err == nil && number > lostNumber, "recoveryNumber=%d err=%v, expected a number above lostNumber=%d", number, err, lostNumber)
 }

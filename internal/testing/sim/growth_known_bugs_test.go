@@ -51,14 +51,7 @@ func TestKnownBugDeadDrainedVoterBlocksTheCreationOfAnAddedShard(t *testing.T) {
 	})
 }
 
-func TestKnownBugBackupFailsForAnUncreatedShard(t *testing.T) {
-	expectScenarioFailure(t, "the backup is incomplete: shard=s0/3", []int{3}, func(scenario *scenario) {
-		scenario.AddShards(0, 1)
-		scenario.updateBackup(disk.NewMemoryFS())
-	})
-}
-
-// No shard has committed the added site's version, so that site can hold no copy.
+// See journal/bug-uncreated-shard-blocks-backup-and-recovery.md.
 func TestKnownBugRecoveryNeedsConsentBesideASiteThatNeverStarted(t *testing.T) {
 	expectScenarioFailure(t, "needs consent", []int{3, 3}, func(scenario *scenario) {
 		scenario.grantRemotely()
@@ -66,28 +59,5 @@ func TestKnownBugRecoveryNeedsConsentBesideASiteThatNeverStarted(t *testing.T) {
 		scenario.destroySite(0)
 		_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(0)})
 		scenario.require(!errors.Is(err, disaster.ErrConsentRequired), "the recovery needs consent although site 1 has every copy: %v", err)
-	})
-}
-
-func TestKnownBugRecoveryNeedsConsentForAnUncreatedShard(t *testing.T) {
-	expectScenarioFailure(t, "needs consent", []int{3, 3}, func(scenario *scenario) {
-		scenario.grantRemotely()
-		scenario.AddShards(0, 1)
-		scenario.destroySite(0)
-		_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(0)})
-		scenario.require(!errors.Is(err, disaster.ErrConsentRequired), "the recovery needs consent although site 1 has every copy: %v", err)
-	})
-}
-
-// The uncreated shard is a registrar of the recovered one.
-func TestKnownBugRecoveredShardWaitsForAnUncreatedShardOnADeadMachine(t *testing.T) {
-	expectScenarioFailure(t, "shard=s0/3 has not started", []int{3, 3}, func(scenario *scenario) {
-		scenario.Kill(scenario.cluster.GetPreferredLeader(scenario.AddShards(1, 1)[0]))
-		scenario.CreateShards()
-		scenario.RunFor(5 * time.Second)
-		scenario.AddShards(0, 1)
-		scenario.destroySite(0)
-		_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(0), AcceptsLoss: true})
-		scenario.require(err == nil, "recover: %v", err)
 	})
 }

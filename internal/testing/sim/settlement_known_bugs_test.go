@@ -116,35 +116,3 @@ func TestKnownBugRestoreReusesTheNumberOfTheSeventeenthLostRecovery(t *testing.T
 		scenario.require(number > lostNumber, "recoveryNumber=%d, expected a number above lostNumber=%d", number, lostNumber)
 	})
 }
-
-// A cluster of one site has no off-site copy, so only a backup shows that a recovery is a restore.
-// See journal/bug-restore-reuses-recovery-number.md.
-func TestKnownBugRecoveryWithoutABackupReusesTheNumberOfALostRecovery(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "expected a number above", func(t *testing.T) {
-		scenario := newScenario(t, Config{ShardCounts: []int{3}, SkipsStateChecks: true}, 90)
-		shards := scenario.cluster.ListShards()
-		scenario.restoreShards(disaster.RecoverOptions{Shards: shards, IsForced: true})
-		lostNumber := scenario.cluster.GetRecoveryNumber(0)
-		scenario.Destroy(initialVoters...)
-		scenario.editCluster(func(cluster *topology.Cluster) { cluster.Recoveries = nil }) // As in the backup's file.
-		scenario.startNodes(initialVoters)
-		_, err := scenario.Recover(disaster.RecoverOptions{Shards: shards, AcceptsLoss: true})
-		number := scenario.cluster.GetRecoveryNumber(0)
-		scenario.require(number > 0, "recover: %v", err)
-		scenario.require(number > lostNumber, "recoveryNumber=%d, expected a number above lostNumber=%d", number, lostNumber)
-	})
-}
-
-// See journal/bug-status-advice-omits-new-machines.md.
-func TestKnownBugRecoveryIsRecordedWithoutEnoughRunningHosts(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "has recorded recoveryCount=1", func(t *testing.T) {
-		scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 90)
-		scenario.RunFor(witnessDelay)
-		scenario.Destroy(initialVoters[:2]...)
-		_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(0)})
-		recoveryCount := len(scenario.cluster.Recoveries)
-		scenario.require(err == nil || recoveryCount == 0, "the command has recorded recoveryCount=%d, and failed with err=%v", recoveryCount, err)
-	})
-}
