@@ -26,7 +26,7 @@ type WitnessSet struct {
 	// Substitutes may have been voters, or witnesses in another configuration. They can know the latest commit, so a poll
 	// asks them, but they count for no read quorum and get no reports.
 	Substitutes []topology.NodeID
-	// Late is an exception: those of the Substitutes in added sites, which get reports because Remote is empty.
+	// Late is an exception: those of the Substitutes in added sites, which get reports, so that any one site makes a write remotely durable.
 	Late []topology.NodeID
 	// Standby also gets reports while Remote is empty: the Substitutes that the drain of one node would add to Local.
 	Standby []topology.NodeID
@@ -101,16 +101,20 @@ func selectStandbyWitnesses(cluster *topology.Cluster, shard topology.ShardID) (
 	return standby
 }
 
-// selectLateWitnesses returns none unless the shard began in a cluster of one site, and so has no remote witness.
+// selectLateWitnesses returns nodes of each site that was added after the shard. A further site displaces none.
 func selectLateWitnesses(cluster *topology.Cluster, shard topology.ShardID) (late []topology.NodeID) {
-	if len(limitToWitnessSites(cluster, shard).Sites) > 1 || failpoint.IsEnabled("added_site_gets_no_reports") {
+	if failpoint.IsEnabled("added_site_gets_no_reports") {
 		return nil
 	}
-	for siteIndex := 1; siteIndex < len(cluster.Sites) && len(late) < minRemoteWitnesses; siteIndex++ {
-		nodes := listUndrainedNodes(cluster, shard, siteIndex)
-		late = append(late, nodes[:min(len(nodes), minRemoteWitnesses-len(late))]...)
+	for siteIndex := len(limitToWitnessSites(cluster, shard).Sites); siteIndex < len(cluster.Sites); siteIndex++ {
+		late = append(late, selectSiteShare(listUndrainedNodes(cluster, shard, siteIndex), siteIndex)...)
 	}
 	return late
+}
+
+// selectSiteShare returns the first of a site's nodes, enough for remoteSiteCount sites to have minRemoteWitnesses.
+func selectSiteShare(nodes []topology.NodeID, remoteSiteCount int) []topology.NodeID {
+	return nodes[:min(len(nodes), (minRemoteWitnesses+remoteSiteCount-1)/remoteSiteCount)]
 }
 
 func listUndrainedNodes(cluster *topology.Cluster, shard topology.ShardID, siteIndex int) []topology.NodeID {
@@ -140,9 +144,7 @@ func SelectRemoteWitnesses(cluster *topology.Cluster, shard topology.ShardID, si
 	if cluster = limitToWitnessSites(cluster, shard); siteIndex >= len(cluster.Sites) {
 		return nil
 	}
-	nodes := listUndrainedNodes(cluster, shard, siteIndex)
-	remoteSiteCount := len(cluster.Sites) - 1
-	return nodes[:min(len(nodes), (minRemoteWitnesses+remoteSiteCount-1)/remoteSiteCount)]
+	return selectSiteShare(listUndrainedNodes(cluster, shard, siteIndex), len(cluster.Sites)-1)
 }
 
 // ExcludeVoters returns the witnesses that can contradict voters.

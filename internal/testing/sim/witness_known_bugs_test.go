@@ -2,7 +2,6 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -37,19 +36,6 @@ func TestKnownBugRebootOfAnOnlyReplicaWaitsForAStoppedWitness(t *testing.T) {
 		scenario.Crash(0)
 		scenario.Start(0)
 		scenario.WaitForCommits("the only voter runs on an intact disk", 0)
-	})
-}
-
-// The added site can hold the copy, but has no witness of an earlier shard.
-func TestKnownBugRemotelyDurableWriteIgnoresAnAddedSite(t *testing.T) {
-	expectScenarioFailure(t, "-> copy_unreachable", []int{3, 3}, func(scenario *scenario) {
-		scenario.AddSite(3)
-		scenario.finishGrowth()
-		scenario.stopAndBackUp((*Simulator).Kill, scenario.ListSiteNodes(1))
-		scenario.grantAtShard(0, 1)
-		scenario.RunFor(20 * time.Second)
-		grant := scenario.submitOnce(0, makeRemote(makeGrant(scenario.MakeHomedID(0), 1)))
-		scenario.require(grant.Response.Code == protocol.CodeOK, "%v, expected a grant", grant)
 	})
 }
 
