@@ -19,7 +19,10 @@ which the runbook's test noticed.
 or its own last commit as the leader. It reports that as a holder does. One rule remains: the time is unknown unless a surviving clock saw the log complete. So a survivor that has restarted since, and an earlier release's backup, need all calls.
 A heartbeat would not do, since its commit index is limited to the follower's log.
 
-**Not covered.** A rollback that nothing revealed before the disks were destroyed. A leader of an earlier build does not save the limit, so only the first run applies it.
+**Not covered.** A rollback that nothing revealed before the disks were destroyed.
+
+**Leaders of the previous release.** A model that tested the operator's commands saw a time in a repeat of `recover --force`, and in `settle`. Such a leader drops the limit, and only the first run applied it.
+The time is now unknown for every incarnation that has no start time, which that release does not save either (`TestKnownUntilIsUnknownIfAnEarlierReleaseStartedTheIncarnation`).
 
 **Cost.** A recovery asks for all calls if the shard has stalled on intact disks, or the holder has restarted since the loss. Two messages, the first record and a backup's state file have more fields, which an earlier build ignores.
 

@@ -51,7 +51,9 @@ type ShardResult struct {
 
 func (c *Coordinator) describeShard(shard topology.ShardID, report *protocol.RecoveryReport) ShardResult {
 	result := ShardResult{Shard: c.Cluster.FormatShard(shard), Incarnation: c.Cluster.GetRecoveryNumber(shard), NeedsSettlement: report.Phase != protocol.PhaseActive}
-	result.KnownUntil = convertKnownUntil(report.KnownUntilMillis)
+	if report.StartedAtMillis != 0 { // Otherwise a leader of an earlier release has ignored the protocol.KnownUntilLimit.
+		result.KnownUntil = convertKnownUntil(report.KnownUntilMillis)
+	}
 	return result
 }
 
@@ -206,9 +208,6 @@ func (copier *logCopier) handleReport(current *task, report *protocol.RecoveryRe
 	case report.Phase == protocol.PhaseIndexing:
 		request.Step = protocol.RecoveryStepDescribe
 	case report.Phase != protocol.PhaseCopying:
-		if source != nil { // A leader of an earlier build has ignored the limit.
-			report.KnownUntilMillis = source.limit.LimitTime(report.KnownUntilMillis)
-		}
 		*copier.result = copier.describeShard(current.shard, report)
 	case report.Log.Length >= source.Log.Length:
 		request.Step, request.Log, request.KnownUntilLimit = protocol.RecoveryStepFinishLog, source.Log, source.limit
