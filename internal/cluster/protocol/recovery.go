@@ -167,6 +167,8 @@ type StoredLog struct {
 	IsCopy bool
 	// Session is that of StoredCopy.
 	Session CopySession
+	// EndsWithoutDigest is set for a replica's log that ends with a batch of an earlier format, or with a part of an inherited log.
+	EndsWithoutDigest bool
 }
 
 // RecoveryPool is what one shard contributes to the settlement of a pool.

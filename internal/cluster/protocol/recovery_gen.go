@@ -2161,8 +2161,8 @@ func (z *Settlement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StoredLog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint32(o, z.RecoveryNumber)
 	o = msgp.AppendInt64(o, z.Length)
@@ -2173,6 +2173,7 @@ func (z *StoredLog) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Session")
 		return
 	}
+	o = msgp.AppendBool(o, z.EndsWithoutDigest)
 	return
 }
 
@@ -2237,6 +2238,14 @@ func (z *StoredLog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EndsWithoutDigest, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EndsWithoutDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2251,6 +2260,6 @@ func (z *StoredLog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoredLog) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + z.Session.Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + z.Session.Msgsize() + msgp.BoolSize
 	return
 }

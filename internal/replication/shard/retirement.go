@@ -85,7 +85,7 @@ func (r *replica) beginRetirement() {
 // repeats it after a crash.
 func (r *replica) finishRetirement() {
 	m, retired := r.manager, protocol.StoredLog{Shard: r.shard, RecoveryNumber: r.recoveryNumber, Length: r.state.recordLength}
-	r.checkpointer.isWriting = true
+	retired.EndsWithoutDigest, r.checkpointer.isWriting = r.state.undigestedLength == retired.Length, true
 	replaceCheckpoint := func(err error) {
 		if m.setError(m.wrapShardError(r.shard, errors.Join(err, r.closeRecords()))) {
 			return

@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
 // stoppedShardTimeout outlasts an election, so that a shard which serves is not retired.
@@ -59,6 +60,21 @@ func (c *Coordinator) describeShard(shard topology.ShardID, report *protocol.Rec
 
 // Recover retires those of options.Shards that do not serve. It returns once their new incarnations have inherited their records.
 func (c *Coordinator) Recover(options RecoverOptions) ([]ShardResult, error) {
+	results, abandoned, err := c.recoverOnce(options)
+	if err != nil || len(abandoned) == 0 {
+		return results, err
+	}
+	forced := options
+	forced.Shards, forced.IsForced, forced.IsPending = abandoned, true, false
+	if _, _, err := c.retireShards(forced); err != nil {
+		return nil, err
+	}
+	options.IsForced, options.IsPending = false, true
+	return c.Recover(options)
+}
+
+// recoverOnce also returns the shards that have copied a part of a log which no source continues.
+func (c *Coordinator) recoverOnce(options RecoverOptions) (results []ShardResult, abandoned []topology.ShardID, err error) {
 	startedAt := c.Environment.GetTime()
 	shards, uncreated, err := c.retireShards(options)
 	for errors.Is(err, errTooFewHosts) && c.awaitRetry(startedAt) { // The shards may serve again once those nodes run.
@@ -71,18 +87,18 @@ func (c *Coordinator) Recover(options RecoverOptions) ([]ShardResult, error) {
 		err = options.ConfirmCreation()
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	results := make([]ShardResult, len(shards))
+	results = make([]ShardResult, len(shards))
 	tasks := makeTasks(shards, protocol.RecoveryStepDescribe, nil)
 	for index, current := range tasks {
-		current.handleReport = (&logCopier{Coordinator: c, options: &options, result: &results[index]}).handleReport
+		current.handleReport = (&logCopier{Coordinator: c, options: &options, result: &results[index], abandoned: &abandoned}).handleReport
 	}
 	err = c.runTasks(tasks)
 	for _, shard := range uncreated {
 		results = append(results, ShardResult{Shard: c.Cluster.FormatShard(shard), IsUncreated: true})
 	}
-	return results, err
+	return results, abandoned, err
 }
 
 // retireShards returns options.Shards without the uncreated ones, and the others of a pending recovery.
@@ -191,9 +207,10 @@ func (c *Coordinator) createShards(shards []topology.ShardID) error {
 // logCopier takes one shard through its inheriting phases.
 type logCopier struct {
 	*Coordinator
-	options *RecoverOptions
-	source  *Source
-	result  *ShardResult
+	options   *RecoverOptions
+	source    *Source
+	result    *ShardResult
+	abandoned *[]topology.ShardID
 }
 
 func (copier *logCopier) handleReport(current *task, report *protocol.RecoveryReport) (err error) {
@@ -201,10 +218,18 @@ func (copier *logCopier) handleReport(current *task, report *protocol.RecoveryRe
 		if copier.source, err = copier.selectSource(current.shard, copier.options); err != nil {
 			return err
 		}
+		if canContinue, err := copier.canContinue(current.shard, report.Log, copier.source, copier.options); !canContinue {
+			*copier.abandoned = append(*copier.abandoned, current.shard)
+			return err
+		}
 	}
 	switch source, request := copier.source, &current.request; {
 	case len(report.Chunk) > 0:
 		request.Step, request.Chunk = protocol.RecoveryStepAppendLog, report.Chunk
+		if source.Log.EndsWithoutDigest {
+			trimmed, _ := recordlog.TrimChunk(report.Chunk, source.Log.Length)
+			request.Chunk = trimmed.Chunk
+		}
 	case report.Phase == protocol.PhaseIndexing:
 		request.Step = protocol.RecoveryStepDescribe
 	case report.Phase != protocol.PhaseCopying:

@@ -56,7 +56,7 @@ func (c *Coordinator) selectSource(shard topology.ShardID, options *RecoverOptio
 	selected := &histories[0]
 	selected.limit = c.makeKnownUntilLimit(shard, selected, sources, options)
 	selected.limit.IsUnknown = selected.limit.IsUnknown || problem != ""
-	return selected, nil
+	return selected, c.trimToLastBatch(selected)
 }
 
 func (c *Coordinator) formatSource(source Source) string {
