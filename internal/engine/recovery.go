@@ -137,7 +137,11 @@ func (engine *Engine) executeNodeStep(token uint64, request *protocol.RecoveryRe
 
 func (engine *Engine) describeNodeData() *protocol.NodeData {
 	data := &protocol.NodeData{KnownShards: slices.DeleteFunc(engine.config.Cluster.ListShards(), func(id topology.ShardID) bool { return !engine.replicas.MayHaveBeenCreated(id) })}
-	engine.replicas.RangeAppliedIndexes(func(_ topology.ShardID, index uint64) { data.HasReplicaLog = data.HasReplicaLog || index > 0 })
+	engine.replicas.RangeAppliedIndexes(func(id topology.ShardID, index uint64) {
+		if index > 0 {
+			data.ReplicaShards = append(data.ReplicaShards, id)
+		}
+	})
 	return data
 }
 

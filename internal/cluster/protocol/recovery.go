@@ -153,8 +153,8 @@ type RecoveryReport struct {
 type NodeData struct {
 	// KnownShards are those of which it has evidence of a commit. A watermark counts, and outlasts the disk.
 	KnownShards []topology.ShardID
-	// HasReplicaLog is set if a replica has applied an entry.
-	HasReplicaLog bool
+	// ReplicaShards are those of which its replica has applied an entry.
+	ReplicaShards []topology.ShardID
 }
 
 // StoredLog describes the committed record log of one incarnation, up to the end of a batch.

@@ -851,7 +851,10 @@ func (z *NodeData) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.KnownShards {
 		o = msgp.AppendUint32(o, uint32(z.KnownShards[za0001]))
 	}
-	o = msgp.AppendBool(o, z.HasReplicaLog)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReplicaShards)))
+	for za0002 := range z.ReplicaShards {
+		o = msgp.AppendUint32(o, uint32(z.ReplicaShards[za0002]))
+	}
 	return
 }
 
@@ -893,10 +896,31 @@ func (z *NodeData) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasReplicaLog, bts, err = msgp.ReadBoolBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "HasReplicaLog")
+			err = msgp.WrapError(err, "ReplicaShards")
 			return
+		}
+		if zb0004 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ReplicaShards) >= int(zb0004) {
+			z.ReplicaShards = (z.ReplicaShards)[:zb0004]
+		} else {
+			z.ReplicaShards = make([]topology.ShardID, zb0004)
+		}
+		for za0002 := range z.ReplicaShards {
+			{
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReplicaShards", za0002)
+					return
+				}
+				z.ReplicaShards[za0002] = topology.ShardID(zb0005)
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -915,7 +939,7 @@ func (z *NodeData) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeData) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.KnownShards) * (msgp.Uint32Size)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.KnownShards) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.ReplicaShards) * (msgp.Uint32Size))
 	return
 }
 
@@ -1200,13 +1224,11 @@ func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Data == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Data.KnownShards)))
-		for za0009 := range z.Data.KnownShards {
-			o = msgp.AppendUint32(o, uint32(z.Data.KnownShards[za0009]))
+		o, err = z.Data.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
 		}
-		o = msgp.AppendBool(o, z.Data.HasReplicaLog)
 	}
 	return
 }
@@ -1581,57 +1603,10 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Data == nil {
 				z.Data = new(NodeData)
 			}
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Data.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Data")
 				return
-			}
-			for zb0014 > 0 {
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Data", "KnownShards")
-					return
-				}
-				if zb0015 > z5bbecee9limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Data.KnownShards) >= int(zb0015) {
-					z.Data.KnownShards = (z.Data.KnownShards)[:zb0015]
-				} else {
-					z.Data.KnownShards = make([]topology.ShardID, zb0015)
-				}
-				for za0009 := range z.Data.KnownShards {
-					{
-						var zb0016 uint32
-						zb0016, bts, err = msgp.ReadUint32Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Data", "KnownShards", za0009)
-							return
-						}
-						z.Data.KnownShards[za0009] = topology.ShardID(zb0016)
-					}
-				}
-				if zb0014--; zb0014 == 0 {
-					break
-				}
-				z.Data.HasReplicaLog, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Data", "HasReplicaLog")
-					return
-				}
-				if zb0014--; zb0014 == 0 {
-					break
-				}
-				for ; zb0014 > 0; zb0014-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1689,7 +1664,7 @@ func (z *RecoveryReport) Msgsize() (s int) {
 	if z.Data == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.ArrayHeaderSize + (len(z.Data.KnownShards) * (msgp.Uint32Size)) + msgp.BoolSize
+		s += z.Data.Msgsize()
 	}
 	return
 }

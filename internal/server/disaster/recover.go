@@ -120,6 +120,11 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards, uncreated []
 	} else if err == nil && !options.AcceptsLoss {
 		err = c.awaitHolderRecords(retired)
 	}
+	if err == nil {
+		var lost []topology.ShardID
+		lost, err = c.listLostIncarnations(slices.DeleteFunc(slices.Clone(shards), func(shard topology.ShardID) bool { return !isPending(shard) }))
+		retired = append(retired, lost...)
+	}
 	if err != nil || len(retired) == 0 {
 		return shards, uncreated, err
 	}
@@ -133,6 +138,28 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards, uncreated []
 		err = c.surveyNodes(false)
 	}
 	return shards, uncreated, err
+}
+
+// listLostIncarnations returns those of the pending shards that were created, have lost most of their disks, and stay stopped.
+// They can neither be created again nor start.
+func (c *Coordinator) listLostIncarnations(pending []topology.ShardID) (lost []topology.ShardID, err error) {
+	mayStart := func(shard topology.ShardID) bool {
+		isCreated, emptyCount := false, 0
+		for node, report := range c.nodes { // The order is irrelevant.
+			if report.Data == nil {
+				continue
+			}
+			isCreated = isCreated || slices.Contains(report.Data.KnownShards, shard)
+			if slices.Contains(c.Cluster.GetFoundingReplicas(shard), node) && !slices.Contains(report.Data.ReplicaShards, shard) {
+				emptyCount++
+			}
+		}
+		return !isCreated || 2*emptyCount <= c.Cluster.ReplicaCount
+	}
+	if lost, err = c.listStoppedShards(slices.DeleteFunc(pending, mayStart), stoppedShardTimeout, nil); len(lost) > 0 {
+		err = c.surveyNodes(false) // The voters of a shard that had just been created have their logs by now.
+	}
+	return slices.DeleteFunc(lost, mayStart), err
 }
 
 // planRecovery returns the layout with a recovery of shards. It fails unless all first voters respond, since the creation

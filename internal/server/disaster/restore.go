@@ -57,7 +57,7 @@ func (c *Coordinator) adoptClusterVersion(sources []Source) error {
 func (c *Coordinator) skipLostRecoveries(options *RecoverOptions) *topology.Cluster {
 	hasLogs := slices.ContainsFunc(c.listRespondingNodes(), func(node topology.NodeID) bool { return len(c.nodes[node].Logs) > 0 })
 	hasData := slices.ContainsFunc(c.listRespondingNodes(), func(node topology.NodeID) bool {
-		return c.nodes[node].Data == nil || c.nodes[node].Data.HasReplicaLog
+		return c.nodes[node].Data == nil || len(c.nodes[node].Data.ReplicaShards) > 0
 	})
 	if hasLogs || hasData && len(options.Sources) == 0 && len(c.Cluster.Sites) == 1 { // Only a cluster of several sites always lists logs: its copies.
 		return c.Cluster

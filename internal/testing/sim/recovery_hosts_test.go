@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -23,4 +24,29 @@ func TestRecoveryIsRecordedOnlyWithEnoughRunningHosts(t *testing.T) {
 		}
 	})
 	scenario.restoreShards(options)
+}
+
+// The cut keeps the new incarnations from starting, so the recovery stays pending after their creation.
+func TestPendingRecoveryIsReplacedOnlyIfMostOfItsDisksAreLost(t *testing.T) {
+	t.Parallel()
+	for lostCount, expectedCount := range []uint32{1, 1, 2, 2} {
+		t.Run(fmt.Sprint("lostCount=", lostCount), func(t *testing.T) {
+			t.Parallel()
+			scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}, SkipsStateChecks: true}, 90)
+			scenario.RunFor(witnessDelay)
+			options := disaster.RecoverOptions{Shards: scenario.listSiteShards(0)}
+			scenario.destroySite(0)
+			heal := scenario.Partition(scenario.ListSiteNodes(2))
+			_, err := scenario.Recover(options)
+			scenario.require(err != nil && strings.Contains(err.Error(), "has not started"), "err=%v, expected a pending recovery", err)
+			if lostCount > 0 {
+				scenario.Destroy(initialVoters[:lostCount]...)
+				scenario.startNodes(initialVoters[:lostCount])
+			}
+			heal()
+			scenario.restoreShards(options)
+			count := scenario.cluster.CountRecoveries()
+			scenario.require(count == expectedCount, "recoveryCount=%d, expected %d", count, expectedCount)
+		})
+	}
 }
