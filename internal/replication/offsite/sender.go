@@ -157,7 +157,7 @@ func (s *Sender) beginSession(holder topology.NodeID, holderEnd protocol.LogPosi
 	checksum, _, _ := s.reader.Log.GetRecordChecksum(length) // That of the end is in memory.
 	s.sessionID.Sequence++
 	s.session = &session{
-		holder: holder, start: protocol.LogPosition{Length: length, Checksum: checksum}, sent: holderEnd, window: sendWindow{size: initialWindowBytes},
+		holder: holder, start: protocol.LogPosition{Length: length, Checksum: checksum}, sent: holderEnd, window: sendWindow{size: minWindowBytes},
 		compactedGeneration: skipFreedPools, awaitingSince: deadline.Never,
 	}
 	if holderEnd.Length < length {

@@ -3,9 +3,9 @@ package offsite
 import "time"
 
 const (
-	minWindowBytes     = 32 << 10
-	initialWindowBytes = 256 << 10
-	maxWindowBytes     = 8 << 20
+	// minWindowBytes is also the initial size, so that the first round trip includes little queueing of its own.
+	minWindowBytes = 16 << 10
+	maxWindowBytes = 8 << 20
 	// maxQueueingDelay is far below the silence after which a shard counts as unreachable, and above a holder's usual sync.
 	maxQueueingDelay = 150 * time.Millisecond
 	// After the first reduction, a window grows by this fraction per round trip instead of doubling.

@@ -37,17 +37,26 @@ func (scenario *scenario) limitUplink(bytesPerSecond int) {
 
 func TestCopyCatchUpLeavesANarrowLinkUsable(t *testing.T) {
 	t.Parallel()
-	const bytesPerSecond = 1 << 20
+	checkCatchUp(t, 1<<20, 10_000)
+}
+
+// A first chunk that fills the link for a second would also be the session's shortest round trip.
+func TestFirstChunkLeavesAVeryNarrowLinkUsable(t *testing.T) {
+	t.Parallel()
+	checkCatchUp(t, 128<<10, 3000)
+}
+
+func checkCatchUp(t *testing.T, bytesPerSecond, grantCount int) {
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, HasLongNames: true, SkipsStateChecks: true}, 1_000_000)
 	scenario.RunFor(time.Second)
 	heal := scenario.Partition(scenario.ListSiteNodes(0))
-	scenario.growLog(10_000)
+	scenario.growLog(grantCount)
 	scenario.RunFor(time.Second)
 	backlogBytes := scenario.GetStatus(0).Replicas[0].Copy.LagBytes
 	heal()
 	scenario.limitUplink(bytesPerSecond)
 	scenario.RunFor(2 * time.Second)
-	calls := scenario.runArrivals(50*time.Millisecond, 2*time.Duration(backlogBytes)*time.Second/bytesPerSecond, func() *Call {
+	calls := scenario.runArrivals(50*time.Millisecond, 2*time.Duration(backlogBytes)*time.Second/time.Duration(bytesPerSecond), func() *Call {
 		return scenario.Submit(0, makeGrant(scenario.MakeID(1), 1), nil)
 	})
 	longestWait, lagBytes := getWaitQuantile(calls, 1), scenario.GetStatus(0).Replicas[0].Copy.LagBytes
