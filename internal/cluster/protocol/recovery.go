@@ -75,8 +75,8 @@ const (
 	RecoveryStepFinishLog      RecoveryStep = 12 // Log
 	RecoveryStepReadPools      RecoveryStep = 13 // Cursor
 	RecoveryStepListHolds      RecoveryStep = 14 // Cursor
-	RecoveryStepImport         RecoveryStep = 15 // Imports, IsDryRun
-	RecoveryStepSeal           RecoveryStep = 16
+	RecoveryStepImport         RecoveryStep = 15 // Imports, IsDryRun. A frozen shard refuses it.
+	RecoveryStepSeal           RecoveryStep = 16 // ImportVersion
 	RecoveryStepSettle         RecoveryStep = 17 // Settlements
 	RecoveryStepActivate       RecoveryStep = 18
 	RecoveryStepListRaises     RecoveryStep = 19 // Cursor

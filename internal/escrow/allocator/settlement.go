@@ -44,6 +44,8 @@ func (settler *settler) executeStep(current *call) {
 		settler.finishCopy(request, report)
 	case settler.ledger.GetPhase().IsInheriting():
 		report.Problem = "it has not inherited its records; repeat `escrowd cluster recover`"
+	case settler.ledger.GetPhase() == protocol.PhaseFrozen && isOfOtherCommand(request):
+		report.Problem, report.IsFinal = "it runs another release than this command, whose rules can oversell; settle with the release of its nodes", true
 	default:
 		settler.executeSettlementStep(request, report)
 	}
@@ -53,6 +55,11 @@ func (settler *settler) executeStep(current *call) {
 		report.Log = settler.RecordLog.DescribeRecordLog()
 	}
 	settler.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Recovery: report}})
+}
+
+// isOfOtherCommand matches the first step with which the command of another release would change a frozen shard.
+func isOfOtherCommand(request *protocol.RecoveryRequest) bool {
+	return request.Step == protocol.RecoveryStepImport || request.Step == protocol.RecoveryStepSeal && request.ImportVersion != protocol.ImportVersion
 }
 
 func (settler *settler) executeSettlementStep(request *protocol.RecoveryRequest, report *protocol.RecoveryReport) {

@@ -83,7 +83,7 @@ func (c *Coordinator) makeCall(current *task) Call {
 		return Call{current.node, protocol.Request{Operation: protocol.OperationRecoverNode, Query: query}}
 	}
 	nodes := c.listRespondingNodes()
-	if request.Step == protocol.RecoveryStepVerifiedImport {
+	if request.Step == protocol.RecoveryStepVerifiedImport || request.Step == protocol.RecoveryStepSeal {
 		request.ImportVersion, nodes = protocol.ImportVersion, slices.DeleteFunc(nodes, c.hasOtherImportVersion)
 		request.EarliestWallMillis = c.getEarliestWallMillis()
 	}
