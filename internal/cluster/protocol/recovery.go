@@ -199,6 +199,9 @@ type Settlement struct {
 	OverdraftSites             SiteSet
 }
 
+// OperatorIDLabel follows the shard in the id of a grant that holds units for the operator.
+const OperatorIDLabel = "assumed-sold-"
+
 // HoldAction is what an Import does to a hold that its calls leave open.
 type HoldAction uint8
 
@@ -339,4 +342,6 @@ type ImportResult struct {
 	Probe            *ImportProbe
 	// LacksEarlierCalls says that the leader has not received the calls before Import.FirstCallIndex.
 	LacksEarlierCalls bool
+	// OperatorGrantIDs have taken units that the calls keep off sale after an assumed sale.
+	OperatorGrantIDs []string
 }

@@ -539,8 +539,8 @@ func (z *ImportProbe) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Conflict)
 	o = msgp.AppendInt(o, z.CallIndex)
 	o = msgp.AppendInt(o, z.AddedCount)
@@ -574,6 +574,10 @@ func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.LacksEarlierCalls)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OperatorGrantIDs)))
+	for za0003 := range z.OperatorGrantIDs {
+		o = msgp.AppendString(o, z.OperatorGrantIDs[za0003])
+	}
 	return
 }
 
@@ -719,6 +723,31 @@ func (z *ImportResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OperatorGrantIDs")
+			return
+		}
+		if zb0004 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.OperatorGrantIDs) >= int(zb0004) {
+			z.OperatorGrantIDs = (z.OperatorGrantIDs)[:zb0004]
+		} else {
+			z.OperatorGrantIDs = make([]string, zb0004)
+		}
+		for za0003 := range z.OperatorGrantIDs {
+			z.OperatorGrantIDs[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OperatorGrantIDs", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -747,7 +776,10 @@ func (z *ImportResult) Msgsize() (s int) {
 	} else {
 		s += z.Probe.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.OperatorGrantIDs {
+		s += msgp.StringPrefixSize + len(z.OperatorGrantIDs[za0003])
+	}
 	return
 }
 

@@ -538,7 +538,8 @@ func (current *importer) returnAllUnits(operation protocol.Operation) {
 }
 
 func (current *importer) returnItems(request *protocol.Request) {
-	current.returnEachItem(request, &current.record, func(item Item, change func()) { current.changePools([]Item{item}, change) })
+	ids := current.returnEachItem(request, &current.record, func(item Item, change func()) { current.changePools([]Item{item}, change) })
+	current.result.OperatorGrantIDs = append(current.result.OperatorGrantIDs, ids...)
 }
 
 func (current *importer) importCancel(call *protocol.ImportedCall) (isAdded bool) {

@@ -28,6 +28,8 @@ type plannedImport struct {
 	claim *plannedImport
 	// isSurplus is set for a grant to the operator, and for the AssumesSold that precedes those.
 	isSurplus bool
+	// needsPredecessor is set for the calls on a grant that the import before it creates.
+	needsPredecessor bool
 }
 
 func newImport(shard topology.ShardID, calls ...RecordedCall) *plannedImport {

@@ -78,6 +78,10 @@ type importPage struct {
 	planned *plannedImport
 }
 
+func (page importPage) needsPreviousPage() bool {
+	return page.planned.needsPredecessor && page.CallsHash == 0
+}
+
 func (s *settlement) exchangeImports(imports []*plannedImport, isDryRun bool) error {
 	addPage := func(shard topology.ShardID, request *protocol.RecoveryRequest, page importPage) {
 		request.Step, request.IsDryRun, request.Imports = protocol.RecoveryStepImport, isDryRun, append(request.Imports, *page.Import)
@@ -92,7 +96,7 @@ func (s *settlement) exchangeImports(imports []*plannedImport, isDryRun bool) er
 			planned.MayBeCompacted = s.deletions[planned.shard] != nil && len(s.deletions[planned.shard].compactedPools) > 0
 			byShard[planned.shard] = append(byShard[planned.shard], planned.splitIntoPages()...)
 		}
-		err := sendInPages(s.Coordinator, byShard, addPage, func(pages []importPage, report *protocol.RecoveryReport) error {
+		err := sendInPages(s.Coordinator, byShard, importPage.needsPreviousPage, addPage, func(pages []importPage, report *protocol.RecoveryReport) error {
 			if len(report.Results) != len(pages) {
 				return fmt.Errorf("shard=%s has result_count=%d for import_count=%d", s.Cluster.FormatShard(pages[0].planned.shard), len(report.Results), len(pages))
 			}
@@ -126,16 +130,16 @@ func (planned *plannedImport) splitIntoPages() (pages []importPage) {
 	return pages
 }
 
-// sendInPages sends each shard its items in order, in requests of about maxRequestBytes.
-func sendInPages[Item msgp.Sizer](c *Coordinator, itemsByShard map[topology.ShardID][]Item, addItem func(topology.ShardID, *protocol.RecoveryRequest, Item),
-	handlePage func([]Item, *protocol.RecoveryReport) error,
+// sendInPages sends each shard its items in order, in requests of about maxRequestBytes. No request starts with an item that needsPrevious.
+func sendInPages[Item msgp.Sizer](c *Coordinator, itemsByShard map[topology.ShardID][]Item, needsPrevious func(Item) bool,
+	addItem func(topology.ShardID, *protocol.RecoveryRequest, Item), handlePage func([]Item, *protocol.RecoveryReport) error,
 ) error {
 	tasks := makeTasks(slices.Sorted(maps.Keys(itemsByShard)), 0, nil)
 	for _, current := range tasks {
 		items, count := itemsByShard[current.shard], 0
 		fillRequest := func() {
 			items, count = items[count:], 0
-			for size := 0; count < len(items) && size < maxRequestBytes; count++ {
+			for size := 0; count < len(items) && (size < maxRequestBytes || needsPrevious(items[count])); count++ {
 				addItem(current.shard, &current.request, items[count])
 				size += items[count].Msgsize()
 			}

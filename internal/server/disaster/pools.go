@@ -230,7 +230,8 @@ func (s *settlement) settlePools() error {
 }
 
 func (s *settlement) sendSettlements(byShard map[topology.ShardID][]*protocol.Settlement) error {
-	return sendInPages(s.Coordinator, byShard, func(_ topology.ShardID, request *protocol.RecoveryRequest, settlement *protocol.Settlement) {
+	needsPrevious := func(*protocol.Settlement) bool { return false }
+	return sendInPages(s.Coordinator, byShard, needsPrevious, func(_ topology.ShardID, request *protocol.RecoveryRequest, settlement *protocol.Settlement) {
 		request.Step, request.Settlements = protocol.RecoveryStepSettle, append(request.Settlements, *settlement)
 	}, func([]*protocol.Settlement, *protocol.RecoveryReport) error { return nil })
 }

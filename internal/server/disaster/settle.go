@@ -211,6 +211,9 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 		err = s.matchClaims(imports)
 	}
 	if err == nil {
+		imports, err = s.orderOperatorGrants(imports)
+	}
+	if err == nil {
 		err = s.sendImports(imports, true)
 	}
 	if err != nil {
@@ -249,7 +252,7 @@ func (s *settlement) planSurpluses() (grants []*plannedImport) {
 		if s.options.AssumesSold && result.Surplus > 0 {
 			hash := sha256.Sum256([]byte(pool.Pool))
 			home := s.frozenShards[int(hash[0])%len(s.frozenShards)]
-			result.GrantID = fmt.Sprintf("@%s:assumed-sold-%d-%x", s.Cluster.FormatShard(home), s.Cluster.CountRecoveries(), hash[:12])
+			result.GrantID = fmt.Sprintf("@%s:%s%d-%x", s.Cluster.FormatShard(home), protocol.OperatorIDLabel, s.Cluster.CountRecoveries(), hash[:12])
 			request := protocol.Request{Operation: protocol.OperationGrant, ID: result.GrantID, Pool: pool.Pool, Quantity: result.Surplus}
 			grants = append(grants, newImport(home, RecordedCall{ImportedCall: protocol.ImportedCall{Request: request}}))
 			grants[len(grants)-1].OmitsParents, grants[len(grants)-1].isSurplus = pool.parent != "", true
