@@ -16,9 +16,19 @@ The units that such a grant returns go to new grants of the operator, in the sam
 
 Cost: those refunds stay off sale until the operator releases them, and each later grant's record at the shard has a few more bytes. A leader of the previous release ignores the rule.
 
-**Still open:** a lost grant or raise that is sent again is decided anew. No shard can tell it from a new one, and refusing every unknown id of the site would stop its sales for good.
-Granting the units of such raises to the operator would prevent their oversell, but would keep every later raise with an id of the application off sale.
+## A raise that was sent again
+
+The same held for a lost raise: its repeat minted the units again, and buyers held 40 of 30 on real processes. Its units now go to the operator too.
+Doing that for every raise was first rejected, because it would keep all later ones off sale. But a raise is certainly new if its pool is, or if a home that has lost nothing first saw its id after the recovery, or if the id names the new incarnation.
+
+Cost: a new raise of an older pool stays off sale until the operator releases it, if the application has made its id, and both its home and the origin were recovered.
+
+## Still open
+
+- A lost grant that is sent again is decided anew, and so is the creation of a pool that no shard knows, which a model that tested the operator's tools showed to oversell.
+  The shards have the same records whether or not the lost commits had that call. The only response that is right in both cases is none, which would refuse the application's new ids and pools for good.
+- A leader of the previous release sells the refunds again. Only the finalization can exclude that code, and a settlement must work before it.
 
 ## Test
 
-`TestAssumedSaleKeepsTheReturnsOfEarlierGrantsOffSale`; for the open part, `TestKnownBugGrantThatIsResentAfterAnAssumedSaleIsDecidedAgain`.
+`TestAssumedSaleKeepsTheReturnsOfEarlierGrantsOffSale`, those of `assumed_raise_test.go`, and the model `assumed`. For the open part, the known bugs of `assumed_sale_test.go`.

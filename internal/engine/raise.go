@@ -16,7 +16,8 @@ func (router *router) advanceRaise(current *call, response *protocol.Response) {
 	request, code := &current.request, response.Code
 	switch operation := request.Operation; {
 	case operation == protocol.OperationAdjust && code == protocol.CodeOK:
-		request.Query = &protocol.Query{Claim: response.Claim, ClaimRecoveryNumber: response.ClaimRecoveryNumber, ClaimCallID: current.id}
+		request.Query = &protocol.Query{Claim: response.Claim, ClaimCallID: current.id}
+		request.Query.ClaimRecoveryNumber, request.Query.ClaimedAfterRecovery = response.ClaimRecoveryNumber, response.ClaimedAfterRecovery
 		router.startStep(current, protocol.OperationIncreaseLimit)
 	case operation == protocol.OperationIncreaseLimit && code == protocol.CodePoolDeleted:
 		// The raise took effect before the deletion, so it keeps its id.

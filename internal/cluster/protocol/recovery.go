@@ -344,4 +344,6 @@ type ImportResult struct {
 	LacksEarlierCalls bool
 	// OperatorGrantIDs have taken units that the calls keep off sale after an assumed sale.
 	OperatorGrantIDs []string
+	// ClaimedAfterRecovery accompanies the Claim of a home, as in Response.
+	ClaimedAfterRecovery uint32
 }

@@ -539,8 +539,8 @@ func (z *ImportProbe) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.Conflict)
 	o = msgp.AppendInt(o, z.CallIndex)
 	o = msgp.AppendInt(o, z.AddedCount)
@@ -578,6 +578,7 @@ func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.OperatorGrantIDs {
 		o = msgp.AppendString(o, z.OperatorGrantIDs[za0003])
 	}
+	o = msgp.AppendUint32(o, z.ClaimedAfterRecovery)
 	return
 }
 
@@ -748,6 +749,14 @@ func (z *ImportResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClaimedAfterRecovery, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClaimedAfterRecovery")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -780,6 +789,7 @@ func (z *ImportResult) Msgsize() (s int) {
 	for za0003 := range z.OperatorGrantIDs {
 		s += msgp.StringPrefixSize + len(z.OperatorGrantIDs[za0003])
 	}
+	s += msgp.Uint32Size
 	return
 }
 

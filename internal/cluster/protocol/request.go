@@ -190,6 +190,8 @@ type Query struct {
 	ReadsRelay bool
 	// SkipsUnfinishedReturns makes OperationListGrants omit the carts that it would wait for.
 	SkipsUnfinishedReturns bool
+	// ClaimedAfterRecovery accompanies Claim.
+	ClaimedAfterRecovery uint32
 }
 
 // Code is the result of a Request.
@@ -256,6 +258,8 @@ type Response struct {
 	ClaimRecoveryNumber uint32
 	// ClosedRefusalCount is set with CodeStaleCall: see "Abandoned attempts" in spec/opening.md.
 	ClosedRefusalCount uint64
+	// ClaimedAfterRecovery numbers a recovery before which no home had Claim, or is 0.
+	ClaimedAfterRecovery uint32
 }
 
 // Routing holds hints on where new ids should go in the deciding site. See package affinity.

@@ -1165,8 +1165,8 @@ func (z *PoolCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -1223,6 +1223,7 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.ReadsRelay)
 	o = msgp.AppendBool(o, z.SkipsUnfinishedReturns)
+	o = msgp.AppendUint32(o, z.ClaimedAfterRecovery)
 	return
 }
 
@@ -1525,6 +1526,14 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClaimedAfterRecovery, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClaimedAfterRecovery")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1563,7 +1572,7 @@ func (z *Query) Msgsize() (s int) {
 	for za0004 := range z.Ancestors {
 		s += msgp.StringPrefixSize + len(z.Ancestors[za0004])
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -2190,8 +2199,8 @@ func (z *Request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Code))
 	o = msgp.AppendBool(o, z.Replayed)
 	// array header, size 2
@@ -2217,6 +2226,7 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.GrantState))
 	o = msgp.AppendUint32(o, z.ClaimRecoveryNumber)
 	o = msgp.AppendUint64(o, z.ClosedRefusalCount)
+	o = msgp.AppendUint32(o, z.ClaimedAfterRecovery)
 	return
 }
 
@@ -2354,6 +2364,14 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClaimedAfterRecovery, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClaimedAfterRecovery")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2374,7 +2392,7 @@ func (z *Response) Msgsize() (s int) {
 	} else {
 		s += z.Report.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint64Size
+	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

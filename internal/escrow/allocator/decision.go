@@ -100,7 +100,7 @@ func (decider *decider) replayDecision(current *call, record *ledger.Record) {
 	case !record.MatchesRequest(request):
 		decider.calls.completeWithCode(current, protocol.CodeIDConflict)
 	case current.isRaise():
-		decider.completeClaim(current) // Only the origin knows whether the claim took effect.
+		decider.completeClaim(current, record) // Only the origin knows whether the claim took effect.
 	case isAdjustment && decider.ledger.GetPool(record.Pool).IsDeleted():
 		decider.calls.completeWithCode(current, protocol.CodePoolNotFound)
 	default:
@@ -246,13 +246,16 @@ func (current *call) isRaise() bool {
 func (decider *decider) claimID(current *call) {
 	record := ledger.NewRecord(&current.request)
 	record.Outcome = protocol.OutcomeGranted
+	record.DateClaim(decider.getPlacement(), current.request.ID)
 	decider.ledger.PutRecord(current.request.ID, &record)
-	decider.completeClaim(current)
+	decider.completeClaim(current, &record)
 }
 
-func (decider *decider) completeClaim(current *call) {
+func (decider *decider) completeClaim(current *call, record *ledger.Record) {
 	if claim, err := decider.ledger.GetClaim(current.request.ID); !decider.recordError(err) {
-		decider.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Claim: claim, ClaimRecoveryNumber: decider.ledger.GetRecoveryNumber(decider.shard)})
+		decider.calls.completeCall(current, &protocol.Response{
+			Code: protocol.CodeOK, Claim: claim, ClaimRecoveryNumber: decider.ledger.GetRecoveryNumber(decider.shard), ClaimedAfterRecovery: record.GetClaimedAfterRecovery(),
+		})
 	}
 }
 

@@ -39,6 +39,7 @@ func (lifecycle *poolLifecycle) executeCreate(current *call) {
 		pool.rights.Account.AdjustLimit(request.Quantity)
 		pool.rights.Account.SaveLimitRecord()
 		pool.rights.Account.SaveCreationEvent()
+		pool.rights.Account.MarkAsLaterPool()
 		pool.rights.Distribute(request.Quantity, query.SiteWeights)
 		lifecycle.ledger.SaveResult(current.caller, ledger.Result{Code: protocol.CodeOK})
 	case pool.rights.Account.IsDeleted():

@@ -80,5 +80,13 @@ func (raiser *limitRaiser) reserveIncrease(pool *pool, current *call) {
 			return
 		}
 	}
-	raiser.releaser.startDecrement(pool, &decrement{units: current.request.Quantity}, current)
+	switch mayBeLost, err := pool.rights.Account.MayHaveLostMint(current.request.Query.ClaimedAfterRecovery); {
+	case raiser.recordError(err):
+	case mayBeLost:
+		pool.rights.Account.RaiseForOperator(&current.request, current.request.Query.Claim)
+		raiser.pools.announcePool(pool.name)
+		raiser.decider.completeIncrease(current, false)
+	default:
+		raiser.releaser.startDecrement(pool, &decrement{units: current.request.Quantity}, current)
+	}
 }

@@ -70,9 +70,10 @@ const (
 	activationRecordPrefix = "\x1d" // The preceding records include a settlement's imports: no value
 )
 
-// Only an import writes these records. A build that does not know them ignores them.
+// Only an import, or a shard after an assumed sale, writes these records. A build that does not know them ignores them.
 const (
 	assumedSaleRecordKey      = "\x18" // AssumedSaleRecord
+	laterPoolRecordPrefix     = "\x16" // + pool name: the AssumedSaleRecord at its creation
 	lostEventsRecordPrefix    = "\x17" // + the name of a deleted pool: no body, only a purged event that every reader gets
 	importedLimitRecordPrefix = "\x19" // + pool name, if its first LimitRecord had only the created limit: no value
 	reuseRecordPrefix         = "\x1e" // + id: the pools of the record that the import has replaced, separated by "\x00"
@@ -299,6 +300,8 @@ type Order struct {
 	OmitsParents bool
 	// AssumedSaleNumber is AssumedSaleRecord.RecoveryNumber at the time of the grant. Any grant has an Order if that is not 0.
 	AssumedSaleNumber uint32
+	// ClaimedAfterRecovery is as in protocol.Response. A raise has an Order if that is not 0.
+	ClaimedAfterRecovery uint32
 }
 
 // PartialReturn is an unfinished amendment, or an unfinished release from an item that has a parent. A new incarnation has no

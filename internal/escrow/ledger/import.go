@@ -99,6 +99,7 @@ func (ledger *Ledger) ApplyImport(placement Placement, imported *protocol.Import
 	if !imported.IsProbe && current.record.State == protocol.StateHeld {
 		current.resolveHold(imported.HoldAction, cmp.Or(earliestWallMillis, ledger.wallMillis))
 	}
+	current.result.ClaimedAfterRecovery = current.record.GetClaimedAfterRecovery()
 	return current.result, nil
 }
 
@@ -316,19 +317,24 @@ func (current *importer) importIncrease(request *protocol.Request) (isAdded bool
 			if isCounted, err := current.isMintInLimit(request, claim); isCounted || err != nil {
 				return false, err
 			}
-			return current.mintRaise(request), nil
+			return current.mintRaise(request)
 		case found:
 			current.result.Claim = max(current.result.Claim, claim+1)
 		}
 	}
-	return current.mintRaise(request), nil
+	return current.mintRaise(request)
 }
 
-func (current *importer) mintRaise(request *protocol.Request) (isAdded bool) {
+func (current *importer) mintRaise(request *protocol.Request) (isAdded bool, err error) {
+	mayBeLost, err := current.openPool(request.Pool).MayHaveLostMint(cmp.Or(request.Query, &protocol.Query{}).ClaimedAfterRecovery)
 	current.changePools([]Item{{Pool: request.Pool}}, func() {
-		current.GetPool(request.Pool).IncreaseLimit(request.ID, current.result.Claim, request.Quantity)
+		if pool := current.GetPool(request.Pool); mayBeLost && !pool.IsDeleted() {
+			current.result.OperatorGrantIDs = []string{pool.RaiseForOperator(request, current.result.Claim)}
+		} else {
+			pool.IncreaseLimit(request.ID, current.result.Claim, request.Quantity)
+		}
 	})
-	return true
+	return true, err
 }
 
 // isMintInLimit reports false for a mint of formats 1 to 5 in a log that ends before UpgradeRecords. Only a row had its units.
@@ -381,6 +387,7 @@ func (current *importer) importDecision(call *protocol.ImportedCall) (isAdded bo
 		}
 		current.PutRecord(current.id, record)
 	case record.IsAdjustment && record.Quantity > 0:
+		current.dateLostClaim()
 		current.PutRecord(current.id, record)
 	case record.IsAdjustment:
 		current.changeRecord(func() { current.GetPool(record.Pool).decreaseLimit(current.placement, -record.Quantity) })

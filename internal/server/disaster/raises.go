@@ -46,7 +46,7 @@ func (s *settlement) matchClaims(imports []*plannedImport) error {
 			return err
 		}
 		for index, source := range parts[0] {
-			parts[1][index].Calls[0].Request.Query = &protocol.Query{Claim: source.result.Claim}
+			parts[1][index].Calls[0].Request.Query = &protocol.Query{Claim: source.result.Claim, ClaimedAfterRecovery: source.result.ClaimedAfterRecovery}
 		}
 	}
 	return nil
@@ -55,7 +55,8 @@ func (s *settlement) matchClaims(imports []*plannedImport) error {
 // selectSpentRaises covers deficits with the raises that had no response, and that the lost commits may have minted.
 func (s *settlement) selectSpentRaises(optional []*plannedImport) (selected []*plannedImport) {
 	for _, mint := range optional {
-		if pool := s.getPool(mint.Calls[0].Request.Pool); mint.claim != nil && mint.claim.result.Conflict == "" && mint.result.AddedCount > 0 && pool.getSurplus() < 0 {
+		if pool := s.getPool(mint.Calls[0].Request.Pool); mint.claim != nil && mint.claim.result.Conflict == "" && mint.result.AddedCount > 0 &&
+			len(mint.result.OperatorGrantIDs) == 0 && pool.getSurplus() < 0 {
 			pool.importedUnits += mint.Calls[0].Request.Quantity
 			selected = append(selected, mint.claim, mint)
 		}

@@ -81,3 +81,21 @@ func TestKnownBugGrantThatIsResentAfterAnAssumedSaleIsDecidedAgain(t *testing.T)
 		scenario.require(repeat.Response.Replayed, "%v, expected a replay", repeat)
 	})
 }
+
+// See journal/bug-assumed-sale-of-returned-units.md.
+func TestKnownBugCreationThatIsResentAfterAnAssumedSaleSellsThePoolAgain(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "clients hold units>=20", func(t *testing.T) {
+		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+		scenario.config.SkipsStateChecks = true
+		scenario.RunFor(witnessDelay)
+		restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+		creation := protocol.Request{Operation: protocol.OperationCreatePool, Pool: "lost", Quantity: 10}
+		scenario.expectCode(protocol.CodeOK, 0, creation)
+		scenario.expectCode(protocol.CodeOK, 0, makePoolGrant(scenario.MakeID(0), "lost", 10))
+		scenario.rollBackSite(restoreDisks)
+		scenario.settle(disaster.SettleOptions{AssumesSold: true})
+		scenario.expectCode(protocol.CodeOK, 0, creation)
+		scenario.expectCode(protocol.CodeSoldOut, 0, makePoolGrant(scenario.MakeID(0), "lost", 10))
+	})
+}

@@ -10,23 +10,6 @@ import (
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
-// See journal/bug-assumed-sale-of-returned-units.md.
-func TestKnownBugRaiseThatIsResentAfterAnAssumedSaleOversells(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "oversell: clients hold units>=110", func(t *testing.T) {
-		scenario, lostSite, otherSite := newCutOffSite(t, 2, true)
-		scenario.config.SkipsStateChecks = true
-		raise := makeAdjustment(scenario.MakeShardID(scenario.cluster.GetOrigin(showPool)), 10)
-		scenario.expectCode(protocol.CodeOK, lostSite, raise)
-		scenario.expectCode(protocol.CodeOK, lostSite, makeGrant(scenario.MakeID(lostSite), 40))
-		scenario.replaceSite(lostSite)
-		scenario.settle(disaster.SettleOptions{AssumesSold: true})
-		scenario.expectCode(protocol.CodeOK, otherSite, makeGrant(scenario.MakeID(otherSite), 60))
-		scenario.expectCode(protocol.CodeOK, lostSite, raise)
-		scenario.expectCode(protocol.CodeSoldOut, otherSite, makeGrant(scenario.MakeID(otherSite), 10))
-	})
-}
-
 // See journal/bug-settlement-applied-other-scopes-release.md.
 func TestKnownBugSettlementClosesAnIDForEveryScope(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/disaster"
+)
+
+func (scenario *scenario) expectLimitAndUnallocated(pool string, limit, unallocated int64) {
+	scenario.t.Helper()
+	totals := scenario.GetTotals(pool)
+	scenario.require(totals.Limit == limit && totals.GetUnallocated() == unallocated, "pool=%q has totals=%+v, expected limit=%d and unallocated=%d", pool, totals, limit, unallocated)
+}
+
+// A lost order has the units of the lost raise.
+func TestRaiseThatIsResentAfterAnAssumedSaleStaysOffSale(t *testing.T) {
+	t.Parallel()
+	for _, losesHome := range []bool{true, false} {
+		scenario := newScenario(t, Config{Seed: 2, ShardCounts: []int{3, 3, 3}}, 90)
+		origin := scenario.cluster.GetOrigin(showPool)
+		lostSite, otherSite := origin.GetSiteIndex(), (origin.GetSiteIndex()+1)%3
+		raise := makeAdjustment(scenario.MakeID(otherSite), 12)
+		if losesHome {
+			raise.ID = scenario.MakeID(lostSite)
+		}
+		scenario.RunFor(witnessDelay)
+		scenario.dropCopyMessages(lostSite)
+		scenario.expectCode(protocol.CodeOK, lostSite, raise)
+		scenario.expectCode(protocol.CodeOK, lostSite, makeGrant(scenario.MakeID(lostSite), 42))
+		scenario.network.observePacket = nil
+		scenario.replaceSite(lostSite)
+		scenario.settle(disaster.SettleOptions{AssumesSold: true})
+		unallocated := scenario.GetTotals(showPool).GetUnallocated()
+
+		for _, isReplay := range []bool{false, true} {
+			call := scenario.expectCode(protocol.CodeOK, otherSite, raise)
+			scenario.require(call.Response.Replayed == isReplay, "%v, expected replayed=%t", call, isReplay)
+			scenario.expectLimitAndUnallocated(showPool, 102, unallocated)
+		}
+		scenario.expectCode(protocol.CodeSoldOut, otherSite, makeGrant(scenario.MakeID(otherSite), unallocated+1))
+		list := protocol.Request{Operation: protocol.OperationListGrants, Pool: showPool, Query: &protocol.Query{Shard: origin}}
+		grant := scenario.expectCode(protocol.CodeOK, 0, list).Response.Report.Grants[0]
+		scenario.require(grant.Reference == raise.ID && grant.Remaining == 12, "grant=%+v, expected the operator's grant of the raise", grant)
+		scenario.expectCode(protocol.CodeOK, otherSite, makeRelease(grant.ID, "unsold", 5))
+		scenario.expectLimitAndUnallocated(showPool, 102, unallocated+5)
+	}
+}
+
+func TestRaiseThatNoLostCommitCanHaveMintedGoesOnSale(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, otherSite := newCutOffSite(t, 2, true)
+	origin := scenario.cluster.GetOrigin(showPool)
+	scenario.replaceSite(lostSite)
+	scenario.settle(disaster.SettleOptions{AssumesSold: true})
+	scenario.expectCode(protocol.CodeOK, lostSite, makeAdjustment(scenario.MakeID(otherSite), 1))
+	scenario.expectCode(protocol.CodeOK, lostSite, makeAdjustment(scenario.cluster.FormatIDPrefix(origin)+"more", 2))
+	scenario.expectLimitAndUnallocated(showPool, 93, 63)
+
+	raise := makeAdjustment(scenario.MakeID(lostSite), 4)
+	for index := 0; raise.Pool == showPool || scenario.cluster.GetOrigin(raise.Pool) != origin; index++ {
+		raise.Pool = fmt.Sprint("later-", index)
+	}
+	scenario.createPoolAt(lostSite, raise.Pool, 10)
+	scenario.expectCode(protocol.CodeOK, lostSite, raise)
+	scenario.expectLimitAndUnallocated(raise.Pool, 14, 14)
+}
+
+func TestLaterSettlementKeepsOnlyTheResentRaiseOffSale(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, otherSite := newCutOffSite(t, 2, true)
+	origin := scenario.cluster.GetOrigin(showPool)
+	scenario.replaceSite(lostSite)
+	scenario.settle(disaster.SettleOptions{AssumesSold: true})
+	scenario.RunFor(witnessDelay)
+	scenario.dropCopyMessages(lostSite)
+	var lines []disaster.RecordedCall
+	for index, id := range []string{scenario.MakeID(otherSite), scenario.cluster.FormatIDPrefix(origin) + "more", scenario.MakeID(lostSite)} {
+		lines = append(lines, scenario.recordWrite(lostSite, makeAdjustment(id, 1<<index)))
+	}
+	scenario.expectLimitAndUnallocated(showPool, 97, 63)
+	scenario.network.observePacket = nil
+	scenario.replaceSite(lostSite)
+	scenario.settle(makeFile(lines...))
+	scenario.expectLimitAndUnallocated(showPool, 97, 63)
+}
