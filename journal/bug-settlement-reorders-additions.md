@@ -6,6 +6,6 @@
 
 **Cause.** If every lost call had a response, `applyLostCalls` imported all of an id's additions before its other calls. The confirm therefore covered the added pools too, under its original `change_id`.
 
-**Fix.** Lost calls with an addition are applied in the order that yields their responses. If the file lacks a release, there is no such order. The confirm then precedes the additions whose responses show a confirmed grant.
+**Fix.** A model that tested the clients also found extensions before earlier releases, and a release that a restricted feed lacked. Lost calls of different kinds are now applied in the order that yields their responses. If the file lacks a release, there is no such order. The confirm then precedes the additions whose responses show a confirmed grant.
 
-**Test.** `TestImportedConfirmHasNoEventsOfLaterAdditions`.
+**Test.** `TestImportedConfirmHasNoEventsOfLaterAdditions`, `TestImportedEventsOfAnOrderEqualTheLostOnes`.

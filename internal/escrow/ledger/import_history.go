@@ -59,7 +59,7 @@ func (current *importer) listLostCalls() (*historySearch, error) {
 }
 
 // applyLostCalls applies the history that explains the responses, if an unanswered write can be a part of it, or if the results
-// and the events depend on the order of an addition. Otherwise, or if the file lacks a release or has two histories of a
+// and the events depend on the order of different kinds of call. Otherwise, or if the file lacks a release or has two histories of a
 // rollback, it applies only the additions.
 func (current *importer) applyLostCalls() error {
 	search, err := current.listLostCalls()
@@ -67,7 +67,8 @@ func (current *importer) applyLostCalls() error {
 		return err
 	}
 	current.restoreExpiredHold(search.acknowledged)
-	if len(search.unanswered) == 0 && !slices.ContainsFunc(search.acknowledged, search.isAddition) {
+	isEdit := func(index int) bool { return search.calls[index].Request.Operation != protocol.OperationRelease }
+	if len(search.unanswered) == 0 && (len(search.acknowledged) < 2 || !slices.ContainsFunc(search.acknowledged, isEdit)) {
 		return current.importAdditions()
 	}
 	if !search.findHistory(newOrderModel(&current.record)) {
