@@ -13,4 +13,6 @@ After an adjustment with such an id, the repeat of the cancel got `422` instead 
 
 The first fix left a `403` for the repeat after a grant outside the scope. The id now stays unused for a scope that has closed it, so its calls never reach the other seller's record.
 
-**Test.** `TestScopedCancelClosesIDForChoiceWithOptionInScope`, `TestScopedCancelIsReplayedAfterAdjustmentWithItsID`, `TestScopedCancelIsReplayedAfterAGrantOfAnotherScope`.
+A model that tested the clients found that the same token's delayed adjustment still took effect after its cancel. It now gets `422`, as with an unrestricted token.
+
+**Test.** `TestScopedCancelClosesIDForChoiceWithOptionInScope`, `TestScopedCancelIsReplayedAfterAdjustmentWithItsID`, `TestScopedCancelIsReplayedAfterAGrantOfAnotherScope`, `TestScopedCancelExcludesADelayedAdjustmentOfItsScope`.

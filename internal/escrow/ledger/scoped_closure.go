@@ -60,7 +60,9 @@ func mayGrantInScope(request *protocol.Request, scope protocol.GrantScope) bool 
 // unused id saves the closure for request.Scope, after which the id stays unused for that scope even if record isOutOfScope.
 func (ledger *Ledger) ResolveScopedID(request *protocol.Request, record *Record, isOutOfScope bool) (scopedID string, err error) {
 	isUnused, isWrite := record.Outcome == 0, isWriteToGrant(request)
-	if !isUnused && !isOutOfScope && record.Outcome != protocol.OutcomeCancelled && !record.IsAdjustment || !isWrite && request.Operation != protocol.OperationGetGrant {
+	isNewAdjustment := isUnused && request.Operation == protocol.OperationAdjust // It conflicts with a cancel of its scope.
+	if !isUnused && !isOutOfScope && record.Outcome != protocol.OutcomeCancelled && !record.IsAdjustment ||
+		!isWrite && !isNewAdjustment && request.Operation != protocol.OperationGetGrant {
 		return "", nil
 	}
 	marker, _, err := ledger.getRefusalMarker(request.ID)
@@ -73,12 +75,12 @@ func (ledger *Ledger) ResolveScopedID(request *protocol.Request, record *Record,
 		ledger.putRefusalMarker(request.ID, marker)
 	}
 	scoped := *request
-	if scoped.ID = GetRefusalMarkerKey(request.ID) + "\x00#" + strconv.Itoa(index); isUnused || isOutOfScope && !record.IsAdjustment {
+	if scoped.ID = GetRefusalMarkerKey(request.ID) + "\x00#" + strconv.Itoa(index); isUnused && !isNewAdjustment || isOutOfScope && !record.IsAdjustment {
 		return scoped.ID, nil
 	}
-	// The id has since been cancelled for every scope, or used by an adjustment. Only the results from before that are under the scoped id.
+	// The id has since been cancelled for every scope, or is used by an adjustment. Only the results from before that are under the scoped id.
 	_, hasResult, err := ledger.GetRecord(scoped.ID)
-	if err == nil && !hasResult {
+	if err == nil && !hasResult && !isNewAdjustment {
 		var refusal Result
 		refusal, _, err = ledger.GetRefusal(&scoped)
 		hasResult = refusal.Code != 0

@@ -56,3 +56,17 @@ func TestScopedCancelIsReplayedAfterAGrantOfAnotherScope(t *testing.T) {
 	}
 	scenario.expectAllocated(map[string]int64{"other": 1})
 }
+
+func TestScopedCancelExcludesADelayedAdjustmentOfItsScope(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 10)
+	for _, delta := range []int64{1, -1} {
+		cancel := scenario.cancelUnusedID()
+		adjustment := makeAdjustment(cancel.ID, delta)
+		adjustment.Scope = cancel.Scope
+		scenario.expectCode(protocol.CodeIDConflict, 0, adjustment)
+		scenario.expectCancelReplay(cancel)
+		adjustment.ID = scenario.MakeID(0)
+		scenario.expectCode(protocol.CodeOK, 0, adjustment)
+	}
+}
