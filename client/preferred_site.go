@@ -35,6 +35,10 @@ func (client *Client) resolvePreferredSite(response *layoutResponse) {
 		return
 	}
 	client.background.Go(func() {
+		if name := findSiteOfAddress(client.lifetime, client.endpoints[0], response.cluster.Nodes); name != "" {
+			client.preferredSite.setName(name)
+			return
+		}
 		for attemptCount := 0; client.sleepUnlessEnded(client.lifetime, drawBackoff(minRedialBackoff, maxRedialBackoff, attemptCount)); attemptCount++ {
 			if response := client.requestLayout(client.lifetime, client.endpoints[0], doubleUpTo(minCallTimeout, maxCallTimeout, attemptCount)); response.err == nil {
 				if name := client.findPreferredSite(&response); name != "" {
@@ -63,6 +67,22 @@ func (client *Client) findPreferredSite(response *layoutResponse) string {
 	default: // A node of the previous release sends no such header.
 		return response.site
 	}
+}
+
+// findSiteOfAddress returns "" unless endpoint is another name for the addresses of nodes of exactly one site.
+func findSiteOfAddress(ctx context.Context, endpoint string, nodes []Node) (site string) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	for _, node := range nodes {
+		isSame := node.Site != site && haveSameAddress(ctx, endpoint, node.URL)
+		if ctx.Err() != nil || isSame && site != "" {
+			return ""
+		}
+		if isSame {
+			site = node.Site
+		}
+	}
+	return site
 }
 
 // WaitForPreferredSite returns the site of the first endpoint. If that is a load balancer or a proxy in a cluster of

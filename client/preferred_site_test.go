@@ -103,3 +103,22 @@ func TestShardProbeHasTheIDPrefixOfTheToken(t *testing.T) {
 		t.Errorf("got request=%s, expected an id with prefix=shop-", request)
 	}
 }
+
+func TestFirstEndpointThatIsDownHasTheSiteOfItsAddress(t *testing.T) {
+	var isDown atomic.Bool
+	isDown.Store(true)
+	cluster := makeTwoSiteLayout("iad-0")
+	cluster.Nodes[0].URL = startMockBalancer(t, cluster, &isDown, http.NotFound)
+	client, err := Connect(t.Context(), Config{Endpoints: []string{
+		strings.Replace(cluster.Nodes[0].URL, "127.0.0.1", "localhost", 1), startMockBalancer(t, cluster, new(atomic.Bool), http.NotFound),
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if site, err := client.WaitForPreferredSite(ctx); site != "fra" {
+		t.Errorf("got site=%q and err=%v, expected fra", site, err)
+	}
+}

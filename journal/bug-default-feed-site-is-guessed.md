@@ -11,3 +11,8 @@
 **Cost.** In a cluster of several sites, a read without a site fails if the first endpoint is no node of the layout and has not responded since `Connect`.
 
 **Test.** `TestDefaultFeedIsAlwaysThatOfTheFirstEndpoint`, `TestProxyReportsItsSiteWhileAnotherSiteResponds`. `TestLongPollNamesItsSiteAndPosition` now expects the client to name the site.
+
+## A node under another name
+
+**Found by** a model that tested the commands. If the first URL named a node by a DNS name where the cluster file has an address, and that node was down, the default feed waited for it.
+The client now compares the resolved addresses before it polls. The URL of a removed node still has no site. **Test.** `TestFirstEndpointThatIsDownHasTheSiteOfItsAddress`.
