@@ -12,8 +12,10 @@ A node narrows the list to the prefix, so the row counted as new. The count omit
 
 ## Fix
 
-The import first reads the first and the last new name in byte order, since all names between them share any common prefix. After an aborted run the count is given as a lower bound.
+The import first reads the first and the last name in byte order, since all names between them share any common prefix. After an aborted run the count is given as a lower bound.
+
+At first it read them after it had compared the existing pools. A model that repeated an import of 20,000 changed pools found that `--timeout` had then ended, in every run.
 
 ## Test
 
-`TestImportCreatesNothingIfARowIsOutsideTheTokenScope`.
+`TestImportCreatesNothingIfARowIsOutsideTheTokenScope`, `TestImportEndsItsReadsBeforeItsFirstCallOnAPool`.

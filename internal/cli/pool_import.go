@@ -82,11 +82,12 @@ func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows
 	if err != nil {
 		return fmt.Errorf("no pool was created:\n%w", err)
 	}
+	// This comes first, because the checks of many existing pools can outlast ctx.
+	if err := checkTokenScope(ctx, remote, rows); err != nil {
+		return fmt.Errorf("no pool was created:\n%w", err)
+	}
 	levels, err := importer.selectNewRows(ctx, remote, rows, pools)
 	newRows := slices.Concat(levels...)
-	if err == nil {
-		err = checkTokenScope(ctx, remote, newRows)
-	}
 	if err != nil {
 		return fmt.Errorf("no pool was created:\n%w", err)
 	}
@@ -218,14 +219,14 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 	return levels[:], errors.Join(poolcsv.JoinErrors(conflicts), poolcsv.CheckReservedNames(newRows), parentErr, err)
 }
 
-// checkTokenScope reads the first and the last of the new names, which the list omits if they are outside the token's
+// checkTokenScope reads the first and the last of the names, which the list omits if they are outside the token's
 // prefix. Every name between two that have a prefix has it too.
-func checkTokenScope(ctx context.Context, remote *remote, newRows []poolcsv.Row) error {
-	if len(newRows) == 0 {
+func checkTokenScope(ctx context.Context, remote *remote, rows []poolcsv.Row) error {
+	if len(rows) == 0 {
 		return nil
 	}
 	compareNames := func(left, right poolcsv.Row) int { return cmp.Compare(left.Name, right.Name) }
-	for _, row := range []poolcsv.Row{slices.MinFunc(newRows, compareNames), slices.MaxFunc(newRows, compareNames)} {
+	for _, row := range []poolcsv.Row{slices.MinFunc(rows, compareNames), slices.MaxFunc(rows, compareNames)} {
 		if _, err := remote.GetPool(ctx, row.Name); err != nil && !errors.Is(err, client.ErrPoolNotFound) {
 			return fmt.Errorf("line %d: %w", row.Line, err)
 		}

@@ -1,8 +1,14 @@
 package cli
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/testing/longtest"
@@ -38,4 +44,27 @@ func TestImportChecksEveryRowFirstAndIsRepeatable(t *testing.T) {
 		{"pool get c", exitNotFound, ""},
 		{makeImport("Ko\u0308ln,10") + " --allow-similar-names", 0, "CREATED EXISTING 1 0"},
 	})
+}
+
+// Each pool's call has its own --timeout, so together they can outlast that of the command's reads.
+func TestImportEndsItsReadsBeforeItsFirstCallOnAPool(t *testing.T) {
+	longtest.SkipByDefault(t)
+	nodeURL, err := url.Parse(startRemoteCluster(t).GetManifest().Sites[0].Nodes[0].URL)
+	requireNoError(t, err)
+	runRemoteSteps(t, []remoteStep{{"pool create adjusted 5", 0, ""}, {"pool adjust adjusted --delta 1", 0, ""}})
+	forwarder := httputil.NewSingleHostReverseProxy(nodeURL)
+	var hasRepeatedCreation atomic.Bool
+	balancer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			hasRepeatedCreation.Store(true)
+		} else if hasRepeatedCreation.Load() && strings.HasPrefix(request.URL.Path, "/v1/pools") {
+			t.Errorf("the import read path=%s after a creation", request.URL.Path)
+		}
+		forwarder.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(balancer.Close)
+	runRemoteSteps(t, []remoteStep{{writeImportFile(t, "name,limit\nadjusted,5\nnew,1") + " --dry-run --url " + balancer.URL, 0, "1 1"}})
+	if !hasRepeatedCreation.Load() {
+		t.Error("the import has not compared the adjusted pool's creation")
+	}
 }
