@@ -11,8 +11,15 @@ Without any limit, `TestStallsCauseNoElection` had an election.
 
 **Test.** `TestLeaderWithAStalledWriteYieldsToSlowFollowers` fails without the fix.
 
-## Still open: needless yields on erratic disks
+## Needless yields on erratic disks
 
-The same model gave every disk a random 0 to 400 or 800 ms per write, under sparse load. Leaders changed in 0 of 6 runs before the second write, in 3 of 7 with it, and in 2 of 7 after the fix above, when a grant waited up to 10 s.
-One flush probably exceeds four times a follower's few samples. Giving a yield the [longer timeout](bug-hand-over-loop.md) too left changes in 2 of 8 runs, and a wait of 7.9 s.
-The lower limit is worse, since one slow disk then stops a shard. `TestKnownBugEquallySlowDisksCauseYieldsUnderSparseLoad` is expected to fail.
+The same model gave every disk a random 0 to 400 or 800 ms per write, under sparse load. Leaders changed in 2 of 7 runs, and a grant waited up to 10 s. Giving a yield the [longer timeout](bug-hand-over-loop.md) too left changes in 2 of 8.
+
+**A wrong guess** was that one flush exceeds four times a follower's few samples. Ten simulated runs, each with 20 such periods, had 217 elections, and 219 without that rule.
+
+**Cause.** The logs showed a leader's median of 150 ms beside a successor's quartile of 2 ms. Under sparse load the windows fill at different times, so the successor's still described the time before every disk became slow.
+
+**Fix.** A follower also reports its last flush, or a longer one in progress, and the leader's median must be much higher than that too. The shorter of the last two flushes ended the elections at 400 ms, but left 113 at 800 ms.
+The ten runs now have none at 400, 800 or 1,500 ms. At 150 ms one yield remained, after the disks were fast again. This was not repeated on real processes.
+
+**Test.** `TestEquallySlowDisksCauseNoYieldUnderSparseLoad` is the former expected failure.

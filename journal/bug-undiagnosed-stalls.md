@@ -10,7 +10,8 @@ These three seeds broke a promise of progress. None had shown a lost write, an o
 | `9e7d1376`; 400427; `mixed` | Three voters waited for two witnesses, of which at least one was down, where the oracle counted a quorum |
 
 The second and the third have since been fixed: [an unannounced demotion](bug-unannounced-demotion.md) and [a drain before a restart](bug-drain-before-a-restart.md).
-Whether the first came with [the witnesses' record of a vouch](bug-reverted-move-after-a-vouch.md) is unknown.
+The first is [a witness that lags beside a restored voter](bug-lagging-witness-is-outdated.md), and has nothing to do with the vouch. Node 3, shard 0's only witness, lagged in shard 2 beside node 0's old disk, and outdated its records.
+One voter had ended its poll just before. The other two reported that the witness has no record, and would have accepted a vouch. On that commit, the seed passes under the failpoint `quorum_behind_commit_confirms`.
 
 The promise check's `site-lost-after-cut`, with seed 902117 on `9e7d1376`, saw a complete status with 2 allocated units where it expected 0, between `recover` and `settle`.
 The probable cause is a release that the destroyed site had acknowledged during the cut. That loss is documented, but the status should not be complete.

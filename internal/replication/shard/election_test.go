@@ -7,7 +7,6 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/raftnode"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
@@ -140,24 +139,24 @@ func TestOneStalledFlushExtendsNoElectionTimeout(t *testing.T) {
 	}
 }
 
-// One flush exceeds four times the few samples of a follower.
-func TestKnownBugEquallySlowDisksCauseYieldsUnderSparseLoad(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected no election", func(t *testing.T) {
+// Under sparse load, a follower's quantiles still describe the time before all disks became slow.
+func TestEquallySlowDisksCauseNoYieldUnderSparseLoad(t *testing.T) {
+	for _, slowDiskDelay := range []time.Duration{400 * time.Millisecond, 800 * time.Millisecond} {
 		s := startTestSite(t, 3, 0)
 		s.writeInterval = time.Second
 		before := s.countElections()
 		for range 20 {
-			for _, maxDiskDelay := range []time.Duration{time.Millisecond, 400 * time.Millisecond} {
+			for _, maxDiskDelay := range []time.Duration{time.Millisecond, slowDiskDelay} {
 				for _, node := range s.nodes {
 					node.maxDiskDelay = maxDiskDelay
 				}
 				s.runFor(20 * time.Second)
 			}
 			if count := s.countElections() - before; count > 0 {
-				t.Fatalf("time=%v electionCount=%d, expected no election", s.now, count)
+				t.Fatalf("slowDiskDelay=%v time=%v electionCount=%d, expected no election", slowDiskDelay, s.now, count)
 			}
 		}
-	})
+	}
 }
 
 func TestGraduallyGrowingStallsCauseNoElection(t *testing.T) {

@@ -87,6 +87,8 @@ type nodeHealth struct {
 	LeadershipCount int
 	// SpaceLevel is the protocol.SpaceLevel of the node's disk. It alone is also set in an append's response, unless it is 0.
 	SpaceLevel uint8
+	// FlushDuration is that of the node's last flush, or of a longer one in progress. Under sparse load, Latency describes much earlier ones.
+	FlushDuration time.Duration
 }
 
 // latencySummary holds two quantiles of a latencyMeter's samples. The zero value means that they are unknown.

@@ -1168,8 +1168,8 @@ func (z latencySummary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *nodeHealth) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendDuration(o, z.Latency.Median)
@@ -1178,6 +1178,7 @@ func (z *nodeHealth) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsBackingOff)
 	o = msgp.AppendInt(o, z.LeadershipCount)
 	o = msgp.AppendUint8(o, z.SpaceLevel)
+	o = msgp.AppendDuration(o, z.FlushDuration)
 	return
 }
 
@@ -1256,6 +1257,14 @@ func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FlushDuration, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FlushDuration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1270,7 +1279,7 @@ func (z *nodeHealth) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *nodeHealth) Msgsize() (s int) {
-	s = 1 + 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.Uint8Size
+	s = 1 + 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.Uint8Size + msgp.DurationSize
 	return
 }
 

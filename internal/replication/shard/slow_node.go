@@ -53,6 +53,13 @@ func (m *ReplicaManager) getReportedLatency() (lowest latencySummary, reportCoun
 	return lowest, reportCount
 }
 
+func (m *ReplicaManager) getLatestFlushDuration() time.Duration {
+	if m.log.durableOffset < m.log.flushedOffset {
+		return max(m.log.flushDuration, m.clock-m.log.progressTime)
+	}
+	return m.log.flushDuration
+}
+
 func (r *replica) describeHealth() *nodeHealth {
 	m := r.manager
 	latency, reportCount := m.getReportedLatency()
@@ -65,6 +72,7 @@ func (r *replica) describeHealth() *nodeHealth {
 	return &nodeHealth{
 		Latency: latency, TickDelay: m.tickDelays.summary.UpperQuartile,
 		IsBackingOff: r.returnBackoff.isActive(m.clock), LeadershipCount: len(m.leaderships), SpaceLevel: uint8(m.space.level),
+		FlushDuration: m.getLatestFlushDuration(),
 	}
 }
 
@@ -108,6 +116,9 @@ func (s *supervisor) shouldYieldTo(candidate *follower) bool {
 		// One write is as late as a failed leader. Reports would be out of date, and a backoff would cost more than it saves.
 		writes := &candidate.writes
 		return s.ownWrites.currentWait > stalledWriteFactor*slices.Max(writes.samples[:]) && writes.summary.UpperQuartile < electionTimeout
+	}
+	if !isMuchHigher(s.getOwnMedianLatency(), candidate.health.FlushDuration) {
+		return false // All disks may have just become slow, which the candidate's quantiles do not show yet.
 	}
 	// An idle shard delays no request, so an election would gain nothing.
 	return s.ownWrites.idleTicks <= maxYieldIdleTicks && candidate.fasterSince != 0 &&
