@@ -11,6 +11,7 @@ The survivor was not ready because of its stopped shards, and got the remedy of 
 **Fix.** Each advice to recover counts the site's running hosts, and begins with the replacement if they are too few. A recovered shard without a log has its own finding, which names
 the voters that it waits for. A node with a replica of a stopped shard has no finding of its own.
 `cluster recover` now adds no recovery until every first voter responds, and names those that do not. Meanwhile it checks again whether the shards serve, since the missing nodes may return with their disks.
+It waits at least 10 s: with only the first run's `--timeout 1s`, the runbook's test failed on a node that had just been started.
 With `--force` it records the recovery at once, because that stops a shard which may oversell.
 
 **Cost.** The texts of some findings have changed.

@@ -14,6 +14,9 @@ import (
 // stoppedShardTimeout outlasts an election, so that a shard which serves is not retired.
 const stoppedShardTimeout = 3 * time.Second
 
+// nodeStartTimeout lets nodes that were started just before the command respond, although the runbook's first run has a timeout of 1 s.
+const nodeStartTimeout = 10 * time.Second
+
 // firstCopyTimeout outlasts an election and the selection of a holder, and bounds the delay of a forced recovery.
 const firstCopyTimeout = 5 * time.Second
 
@@ -77,7 +80,8 @@ func (c *Coordinator) Recover(options RecoverOptions) ([]ShardResult, error) {
 func (c *Coordinator) recoverOnce(options RecoverOptions) (results []ShardResult, abandoned []topology.ShardID, err error) {
 	startedAt := c.Environment.GetTime()
 	shards, uncreated, err := c.retireShards(options)
-	for errors.Is(err, errTooFewHosts) && c.awaitRetry(startedAt) { // The shards may serve again once those nodes run.
+	for errors.Is(err, errTooFewHosts) && c.Environment.GetTime()-startedAt < max(c.Timeout, nodeStartTimeout) { // The shards may serve again once those nodes run.
+		c.Environment.Sleep(retryInterval)
 		shards, uncreated, err = c.retireShards(options)
 	}
 	if err == nil {
