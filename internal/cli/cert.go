@@ -79,7 +79,7 @@ func issueCertificates(command *cobra.Command, file *config.File, authorityPath 
 		if err := authority.IssueCertificate(path, node, validity, file.Cluster.SharedNames...); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Copy it to host %s.\n", path, config.GetPeerHost(node))
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Copy it to host %s.\n", path, node.GetPeerHost())
 	}
 	return nil
 }

@@ -83,11 +83,6 @@ func findHostLabel(site *topology.Site, host string) string {
 	return ""
 }
 
-// GetPeerHost returns the machine of a node that is not removed. After MoveNode, the Host label names the former one.
-func GetPeerHost(node *topology.Node) string {
-	return listAddressHosts(node)[0]
-}
-
 // listAddressHosts returns the hosts of the node's peer and client addresses. A removed node has none.
 func listAddressHosts(node *topology.Node) (hosts []string) {
 	for _, address := range []string{node.PeerAddress, node.ClientAddress} {
@@ -108,7 +103,7 @@ func selectHostLabel(site *topology.Site, host, requestedLabel string) (string, 
 		return label, nil
 	}
 	owners := listLabelOwners(site, host)
-	if !slices.ContainsFunc(owners, func(node topology.Node) bool { return !mayBeAlias(host, GetPeerHost(&node)) }) {
+	if !slices.ContainsFunc(owners, func(node topology.Node) bool { return !mayBeAlias(host, node.GetPeerHost()) }) {
 		return host, nil
 	}
 	label := host
@@ -117,7 +112,7 @@ func selectHostLabel(site *topology.Site, host, requestedLabel string) (string, 
 	}
 	for _, node := range owners {
 		// Only two IP addresses show that the node has moved. A DNS name may be an alias of host.
-		if peerHost := GetPeerHost(&node); net.ParseIP(peerHost) == nil {
+		if peerHost := node.GetPeerHost(); net.ParseIP(peerHost) == nil {
 			return "", fmt.Errorf("host=%q is the label of node=%s, whose address is on peer_host=%q; pass --host-label %q if both are one machine, or else --host-label %q",
 				host, node.Name, peerHost, host, label)
 		}

@@ -5,6 +5,7 @@ package topology
 import (
 	"cmp"
 	"iter"
+	"net"
 	"time"
 )
 
@@ -79,6 +80,14 @@ type Node struct {
 	PeerAddress   string
 	// Drained makes the node give up its replicas and receive no new ones.
 	Drained bool
+}
+
+// GetPeerHost returns the machine of a node that is not removed. After a move, the Host label names the former one.
+func (node *Node) GetPeerHost() string {
+	if host, _, err := net.SplitHostPort(node.PeerAddress); err == nil {
+		return host
+	}
+	return node.PeerAddress
 }
 
 // GetNode returns the node with the given id, or nil if the layout does not list it.

@@ -32,6 +32,9 @@ type selection struct {
 	offers     []offer
 	// contradictingPeer, unless nil, has a copy whose end the log itself refutes. A rejected chunk may have other causes.
 	contradictingPeer *peer
+	// holderSites caches ListHolderSites of holderSitesCluster.
+	holderSites        []int
+	holderSitesCluster *topology.Cluster
 }
 
 type offer struct {
@@ -119,6 +122,7 @@ func (s *Sender) addRoundCandidates() {
 			continue
 		}
 		nodes := listUndrainedNodes(cluster, siteIndex, s.id.Shard.GetIndex()%cluster.Sites[siteIndex].GetInitialShardCount())
+		nodes = slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return !s.mayHoldCopy(node) })
 		for _, node := range selectRound(nodes, s.roundCount, candidatesPerSite) {
 			if !slices.Contains(s.candidates, node) {
 				s.candidates = append(s.candidates, node)
@@ -161,7 +165,7 @@ func (s *Sender) receiveInventory(sender *peer, copies []protocol.StoredCopy) {
 	}
 	s.discardReplacedCopies(sender, copies)
 	switch current := s.session; {
-	case !s.checkPrefix(sender, end), s.config.Cluster.GetNode(sender.node).Drained:
+	case !s.checkPrefix(sender, end), !s.mayHoldCopy(sender.node):
 	case current != nil:
 		if !current.isRecorded && sender.node != current.holder && end.Length > current.sent.Length+maxResumeBytes {
 			s.beginSession(sender.node, end) // A former holder is back before its successor has caught up.

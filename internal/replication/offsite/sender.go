@@ -121,7 +121,7 @@ func (s *Sender) FindContradictingHolder() (holder topology.NodeID, found bool) 
 func (s *Sender) Advance(now time.Duration) {
 	s.now = now
 	s.lag.recordCommit(now, s.reader.Log.GetRecordLength())
-	if current := s.session; current != nil && (now-current.awaitingSince >= s.holderTimeout || s.config.Cluster.GetNode(current.holder).Drained) {
+	if current := s.session; current != nil && (now-current.awaitingSince >= s.holderTimeout || !s.mayHoldCopy(current.holder)) {
 		s.holderTimeout = min(2*s.holderTimeout, maxHolderTimeout)
 		s.endSession()
 	}

@@ -18,6 +18,8 @@ type copyIndex struct {
 	copies, records map[topology.ShardID][]nodeSession
 	// unknownSites have a node of an earlier build, which reports neither.
 	unknownSites []int
+	// holderSites caches offsite.ListHolderSites by the index of a shard's site.
+	holderSites map[int][]int
 }
 
 // nodeSession is the session of a copy or a record, and the node that has it.
@@ -27,7 +29,7 @@ type nodeSession struct {
 }
 
 func indexCopies(reports Reports) copyIndex {
-	index := copyIndex{copies: map[topology.ShardID][]nodeSession{}, records: map[topology.ShardID][]nodeSession{}}
+	index := copyIndex{copies: map[topology.ShardID][]nodeSession{}, records: map[topology.ShardID][]nodeSession{}, holderSites: map[int][]int{}}
 	for node, report := range reports {
 		if report.OffSite == nil {
 			if !slices.Contains(index.unknownSites, node.GetSiteIndex()) {
@@ -43,6 +45,13 @@ func indexCopies(reports Reports) copyIndex {
 		}
 	}
 	return index
+}
+
+func (survey *survey) listHolderSites(siteIndex int) []int {
+	if survey.copies.holderSites[siteIndex] == nil {
+		survey.copies.holderSites[siteIndex] = offsite.ListHolderSites(survey.cluster, siteIndex)
+	}
+	return survey.copies.holderSites[siteIndex]
 }
 
 // findCopyProblem returns "" if undrained nodes have the copy of the shard's last recorded session, and its record. That
@@ -68,6 +77,10 @@ func (survey *survey) findCopyProblem(id topology.ShardID, reported *protocol.Co
 		return isUndrained(stored.node) && stored.session != protocol.CopySession{} && stored.session.Compare(lastSession) >= 0
 	}
 	holders := slices.DeleteFunc(slices.Clone(survey.copies.copies[id]), func(stored nodeSession) bool { return !isCurrent(stored) })
+	if !slices.Contains(survey.copies.unknownSites, id.GetSiteIndex()) { // A leader of an earlier build would never select another holder.
+		holderSites := survey.listHolderSites(id.GetSiteIndex())
+		holders = slices.DeleteFunc(holders, func(holder nodeSession) bool { return !slices.Contains(holderSites, holder.node.GetSiteIndex()) })
+	}
 	switch {
 	case len(holders) == 0:
 		return missingCopyProblem
