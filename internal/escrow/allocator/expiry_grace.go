@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/timing"
@@ -41,6 +42,7 @@ func (leader *leader) getRemainingGrace(record *ledger.Record) (remaining time.D
 
 // isLateDuringGrace reports whether a confirm or an extension would succeed only because of the grace period, which is not meant for it.
 func (leader *leader) isLateDuringGrace(current *call, record *ledger.Record) bool {
-	lateness := time.Duration(current.request.ReceivedAtMillis-record.GetExpiryMillis()) * time.Millisecond
-	return current.request.ReceivedAtMillis != 0 && lateness > timing.MaxFailoverTime && leader.now.Monotonic+leader.getTimeToDeadline(record) <= current.arrivedAt
+	receivedAtMillis := cmp.Or(current.request.ReceivedAtMillis, leader.now.WallMillis) // An earlier release sends none.
+	lateness := time.Duration(receivedAtMillis-record.GetExpiryMillis()) * time.Millisecond
+	return current.request.Operation.PreventsExpiry() && lateness > timing.MaxFailoverTime && leader.now.Monotonic+leader.getTimeToDeadline(record) <= current.arrivedAt
 }
