@@ -41,5 +41,4 @@ refills counted as demand, so it soon reported twice the others' rate itself. Si
 ## What remains
 
 - Those returns still add up. In about 5,300 random seeds, the longest call that started 2 s after the heal or later took 3.77 s. At 4 s it would get `timeout`.
-- `TestSteadyReleasesDoNotStarveRefusals` fails on 4 of 20 seeds, because a seed also draws the round trips. In the one traced, every slow refusal arrived in the
-  first 0.55 s of the 5 s run. With the test's own round trips, it passed 20 of 20 shifts of the sequence, so it is unchanged.
+- `TestSteadyReleasesDoNotStarveRefusals` fails on 1 of 300 seeds, in which every slow refusal arrives in the first 0.75 s: see [the fix of the others](bug-releases-starve-distant-refusals.md).

@@ -56,10 +56,14 @@ func TestTwoRequestsForFourShareSixUnits(t *testing.T) {
 	}
 }
 
+// A seed also draws the round trips. Seeds 14 and 22 put over 130 ms between the releases and the buyers.
 func TestSteadyReleasesDoNotStarveRefusals(t *testing.T) {
-	t.Parallel()
+	runSeeds(t, 24, requirePromptRefusalsBesideReleases)
+}
+
+func requirePromptRefusalsBesideReleases(t *testing.T, seed uint64) {
 	const unitCount, releaseInterval = 200, 20 * time.Millisecond
-	scenario := newScenario(t, Config{ShardCounts: []int{4, 4, 4}}, unitCount)
+	scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{4, 4, 4}}, unitCount)
 	var grants, releases []*Call
 	for range unitCount {
 		grants = append(grants, scenario.SubmitUntilFinal(0, makeGrant(scenario.MakeID(0), 1), nil))
