@@ -40,7 +40,10 @@ and the pause of 1.5 s ended before they had settled.
 | The first alone | 25 in 6 of 92 |
 | Both | 1 in 80 |
 
-**Cost.** On round trips above 300 ms, starving buyers postpone a release, an expiry or a raise by up to 1 s more.
+On real processes, with decreases beside the raises, one of two runs still had 194 timeouts. Each delivery of units raised its broker's count, the postponed releases took that slack, and their units went
+in flight in turn. On round trips above 300 ms a pause therefore also postpones the releases that the slack covers. That load then had no timeout in 12 simulated seeds, against 1,596, and none in two real runs.
 
-**Test.** `TestExcessDemandOnSlowLinksIsDecided` failed before. It covers 330 to 500 ms. From 500 ms on the pause no longer grows, because the postponed calls would time out themselves.
+**Cost.** On round trips above 300 ms, starving buyers postpone a release, an expiry or a raise by up to 2.5 s instead of 1.5 s, and also one that needs no invalidation.
+
+**Test.** `TestExcessDemandOnSlowLinksIsDecided` failed before. It covers 330 to 500 ms, and `TestBacklogOfReleasesKeepsNoUnitsInFlight` the load with decreases. From 500 ms on the pause no longer grows, because the postponed calls would time out themselves.
 `TestKnownBugExcessDemandOnVerySlowLinksIsDecided` shows what remains.

@@ -144,10 +144,17 @@ func (releaser *releaser) fitsInSlack(pool *pool, units int64, operation protoco
 			return true
 		}
 	}
-	if operation == protocol.OperationIncreaseLimit && pool.proof.AreRaisesPaused(releaser.now.Monotonic) {
+	if operation == protocol.OperationIncreaseLimit && pool.proof.AreRaisesPaused(releaser.now.Monotonic) || releaser.isSlackPaused(pool) {
 		return false
 	}
 	return units <= pool.rights.Account.GetCount()-releaser.getMinCount(pool)-pool.neededSlack
+}
+
+// isSlackPaused reports whether a pause also postpones the releases that the slack covers. On slow links each arrival of units would
+// otherwise give them slack, and their units would be in flight, which prevents refusals, until the next arrival.
+func (releaser *releaser) isSlackPaused(pool *pool) bool {
+	now := releaser.now.Monotonic
+	return pool.proof.AreRaisesPaused(now) && timing.GetPauseExtension(pool.proof.GetInvalidationTime()) > 0
 }
 
 // startDecrement applies a decrement at once if nothing forbids it, and makes it wait otherwise.

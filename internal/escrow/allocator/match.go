@@ -40,6 +40,7 @@ func (releaser *releaser) applyDecrements(pool *pool) bool {
 		return false
 	}
 	requests, minCount := newMatching(pool, func(*waiter) bool { return true }), releaser.getMinCount(pool)
+	isSlackPaused := releaser.isSlackPaused(pool)
 	var group []*decrement
 	// An invalidation whose slack another decrement takes must go on, and no pause could end it.
 	var olderSlack, neededSlack int64
@@ -50,6 +51,8 @@ func (releaser *releaser) applyDecrements(pool *pool) bool {
 		reservedSlack := neededSlack
 		if current.stage == stageInvalidating {
 			reservedSlack = olderSlack
+		} else if isSlackPaused {
+			continue
 		}
 		if current.stage == stageHandedOff || current.stage == stageSearching && current.isIncrease() && pool.proof.AreRaisesPaused(releaser.now.Monotonic) {
 			continue

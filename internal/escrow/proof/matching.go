@@ -28,10 +28,9 @@ func (pool *Pool) GetReleaseRouter(now time.Duration) release.Router {
 	if router.IsBroker || pool.holdsBound(now) {
 		router.Rate = pool.getMatchRate(now)
 	}
-	router.SpareRate = router.Rate - pool.releases.GetEventRate(now)
+	router.SpareRate, router.InvalidationTime = router.Rate-pool.releases.GetEventRate(now), pool.GetInvalidationTime()
 	for _, current := range pool.subscribers {
 		roundTrip := pool.GetRoundTrip(current.Shard.GetSiteIndex())
-		router.InvalidationTime = max(router.InvalidationTime, roundTrip)
 		// A resale of another site's release needs an overdraft, which a fallback broker cannot get.
 		isRemotePrimary := !pool.isMember(current) && pool.tree.IsPrimary(pool.name, current.Shard)
 		if isRemotePrimary && current.hasRecentHints(now) && !pool.tree.Peers.IsSuspected(current.Shard) {
@@ -45,6 +44,14 @@ func (pool *Pool) GetReleaseRouter(now time.Duration) release.Router {
 		router.Targets = nil // A release that is resold elsewhere leaves its count here, which must not overflow.
 	}
 	return router
+}
+
+// GetInvalidationTime returns the longest round trip to a subscriber.
+func (pool *Pool) GetInvalidationTime() (longest time.Duration) {
+	for _, current := range pool.subscribers {
+		longest = max(longest, pool.GetRoundTrip(current.Shard.GetSiteIndex()))
+	}
+	return longest
 }
 
 // TakeWaitingMember returns a member whose waiting requests would take exactly units, and tells it to expect them.

@@ -314,6 +314,36 @@ func TestExcessDemandOnSlowLinksIsDecided(t *testing.T) {
 	})
 }
 
+// Decreases keep the supply short, and a backlog of releases must not take the slack of each delivery.
+func TestBacklogOfReleasesKeepsNoUnitsInFlight(t *testing.T) {
+	longtest.SkipByDefault(t)
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		const interval, duration, roundTrip, siteCount = 4 * time.Millisecond, 25 * time.Second, 500 * time.Millisecond, 5
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: slices.Repeat([]int{3}, siteCount), MinRoundTrip: roundTrip, MaxRoundTrip: roundTrip}, 4000)
+		random := scenario.GetRandom()
+		var calls []*Call
+		for delay := time.Duration(0); delay < duration; delay += interval {
+			scenario.Schedule(delay, func() {
+				if delay%(200*time.Millisecond) == 0 || delay%(100*time.Millisecond) == 0 && delay < 7*time.Second {
+					scenario.SubmitUntilFinal(1, makeAdjustment(scenario.MakeID(1), 10_000), nil)
+				} else if delay%(100*time.Millisecond) == 0 {
+					scenario.SubmitUntilFinal(1, makeAdjustment(scenario.MakeID(1), -10_000), nil)
+				}
+				siteIndex := random.IntN(siteCount)
+				calls = append(calls, scenario.Submit(scenario.drawSiteNode(siteIndex), makeGrant(scenario.MakeID(siteIndex), drawUniform[int64](random, 1, 8000)), func(call *Call) {
+					if call.Response.Code == protocol.CodeOK {
+						scenario.Schedule(drawUniform(random, 0, time.Second), func() { scenario.SubmitUntilFinal(siteIndex, makeRelease(call.Request.ID, "", 0), nil) })
+					}
+				}))
+			})
+		}
+		scenario.RunFor(duration + 10*time.Second)
+		timeoutCount := len(selectCalls(calls, protocol.CodeTimeout))
+		scenario.require(timeoutCount == 0, "timeoutCount=%d of callCount=%d, expected 0", timeoutCount, len(calls))
+		scenario.finish()
+	})
+}
+
 // Each burn gives the origin slack. If the next raise takes that, no floor rises far enough for a refusal.
 func TestRaisesDoNotStarveDecreases(t *testing.T) {
 	longtest.SkipByDefault(t)
