@@ -50,3 +50,15 @@ func TestPendingRecoveryIsReplacedOnlyIfMostOfItsDisksAreLost(t *testing.T) {
 		})
 	}
 }
+
+// The first paused node prolongs the survey, to which the shard's preferred leader still responds.
+func TestRecoveryRetiresNoShardWhoseLeaderPausesAfterTheSurvey(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{4, 3}}, 90)
+	scenario.RunFor(witnessDelay)
+	scenario.Pause(scenario.ListSiteNodes(1)[0])
+	scenario.Schedule(500*time.Millisecond, func() { scenario.Pause(0) })
+	_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(0)})
+	recoveryCount := scenario.cluster.CountRecoveries()
+	scenario.require(err == nil && recoveryCount == 0, "recoveryCount=%d err=%v, although every shard serves", recoveryCount, err)
+}

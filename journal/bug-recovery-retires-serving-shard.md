@@ -1,0 +1,11 @@
+# A recovery retired a shard that served
+
+**Found by** a model that tested the operator's commands on real processes. A node responded to the command's survey and then paused. Its shard failed over and sold, and was retired. The previous release has it too.
+
+**Cause.** A shard counted as stopped after 3 s, but a call to a silent node takes 10 s. So the shard got one attempt, at that node.
+
+**Fix.** While a node leaves an attempt unanswered, the command continues for up to three rounds, each through the next node.
+
+**Cost.** Up to 20 s more if nodes fall silent during the command. Three consecutive nodes that do so still make a shard look stopped.
+
+**Test.** `TestRecoveryRetiresNoShardWhoseLeaderPausesAfterTheSurvey`.
