@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,15 +16,19 @@ func newPoolCommand() *cobra.Command {
 	group, flags := newRemoteGroup("pool", "Create, import, open, close, place, read, adjust, audit, export and delete pools")
 
 	var creation client.PoolRequest
+	var weightTexts []string
 	create := flags.addCommand(group, "create NAME LIMIT", "Create a pool", func(ctx context.Context, remote *remote, arguments []string) (err error) {
 		creation.Name = arguments[0]
 		if creation.Limit, err = parseUnits("LIMIT", arguments[1]); err != nil {
 			return err
 		}
+		if creation.SiteWeights, err = poolcsv.ParseSiteWeights("--site-weights", strings.Join(weightTexts, ",")); err != nil {
+			return err
+		}
 		return createPool(ctx, remote, creation)
 	})
 	create.Flags().StringVar(&creation.Parent, "parent", "", "an existing pool in which every unit of this one also counts")
-	create.Flags().StringToInt64Var(&creation.SiteWeights, "site-weights", nil, "each site's part of the first distribution, such as fra=3,nyc=1")
+	create.Flags().StringSliceVar(&weightTexts, "site-weights", nil, "each site's part of the first distribution, such as fra=3,nyc=1")
 	create.Flags().TimeVar(&creation.OpensAt, "opens-at", time.Time{}, []string{time.RFC3339}, "keep the pool closed until this time, such as 2027-03-01T10:00:00+01:00")
 
 	addPoolImportCommand(group, flags)

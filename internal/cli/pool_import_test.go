@@ -68,3 +68,12 @@ func TestImportEndsItsReadsBeforeItsFirstCallOnAPool(t *testing.T) {
 		t.Error("the import has not compared the adjusted pool's creation")
 	}
 }
+
+func TestPoolCreationRejectsARepeatedSite(t *testing.T) {
+	longtest.SkipByDefault(t)
+	startRemoteCluster(t)
+	runRemoteSteps(t, []remoteStep{
+		{"pool create show 5 --site-weights fra=1,fra=3", exitFailure, "distinct sites"},
+		{"pool create show 5 --site-weights fra=1 --site-weights iad=3", 0, ""},
+	})
+}

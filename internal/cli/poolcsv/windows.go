@@ -47,8 +47,12 @@ func parseWindow(text string, parseTime func(string) (time.Time, error)) (window
 		if times[index], err = parseTime(end); err != nil {
 			return window, fmt.Errorf("time=%.80q %w", end, err)
 		}
+		if times[index].Unix() <= 0 { // The zero time would count as an absent one.
+			return window, fmt.Errorf("time=%.80q must be after 1970", end)
+		}
 	}
-	if window.OpensAt, window.ClosesAt = times[0], times[1]; !window.ClosesAt.IsZero() && !window.ClosesAt.After(window.OpensAt) {
+	roundUp := func(end time.Time) int64 { return end.Add(time.Millisecond - 1).UnixMilli() } // As a node does.
+	if window.OpensAt, window.ClosesAt = times[0], times[1]; !window.ClosesAt.IsZero() && roundUp(window.ClosesAt) <= roundUp(window.OpensAt) {
 		return window, errors.New("CLOSES_AT must be after OPENS_AT")
 	}
 	return window, nil

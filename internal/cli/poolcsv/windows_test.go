@@ -23,17 +23,18 @@ func TestWindowsHaveOneReading(t *testing.T) {
 
 func TestInvalidWindowsStopTheImport(t *testing.T) {
 	for content, expected := range map[string]string{
-		"name,limit,windows\na,5,2027-03-01 10:00":                              "expected [CHANNEL=]",
-		"name,limit,windows\na,5,=2027-03-01 10:00..":                           "channel",
-		"name,limit,windows\na,5,2027-03-01 10:00...":                           "time=",
-		"name,limit,windows\na,5,2027-03-02 10:00..2027-03-01 10:00":            "must be after",
-		"name,limit,windows\na,5,a=2027-03-01 10:00.. b=2027-03-02 10:00..":     "expected one window",
-		"name,limit,windows\na,5,;":                                             "0 windows",
-		"name,limit,windows\na,5," + strings.Repeat("..;", 17):                  "17 windows",
-		"name,limit,opens_at,windows\na,5,2027-03-01 10:00,fans=..":             "would override opens_at",
-		"name,limit,schedule\na,5,2027-03-01 10:00..":                           "schedule",
-		"name;limit;windows;notes\na;5;a=2027-03-01 10:00..;2027-03-02 10:00..": "notes",
-		"name,limit,windows,zone\na,5,2027-03-01 10:00..,America/Chicago":       "zone",
+		"name,limit,windows\na,5,2030-01-01T00:00:00.0004Z..2030-01-01T00:00:00.0006Z": "must be after",
+		"name,limit,windows\na,5,2027-03-01 10:00":                                     "expected [CHANNEL=]",
+		"name,limit,windows\na,5,=2027-03-01 10:00..":                                  "channel",
+		"name,limit,windows\na,5,2027-03-01 10:00...":                                  "time=",
+		"name,limit,windows\na,5,2027-03-02 10:00..2027-03-01 10:00":                   "must be after",
+		"name,limit,windows\na,5,a=2027-03-01 10:00.. b=2027-03-02 10:00..":            "expected one window",
+		"name,limit,windows\na,5,;":                                                    "0 windows",
+		"name,limit,windows\na,5," + strings.Repeat("..;", 17):                         "17 windows",
+		"name,limit,opens_at,windows\na,5,2027-03-01 10:00,fans=..":                    "would override opens_at",
+		"name,limit,schedule\na,5,2027-03-01 10:00..":                                  "schedule",
+		"name;limit;windows;notes\na;5;a=2027-03-01 10:00..;2027-03-02 10:00..":        "notes",
+		"name,limit,windows,zone\na,5,2027-03-01 10:00..,America/Chicago":              "zone",
 	} {
 		if _, err := ReadTable(strings.NewReader(content), makeOptions(t, "")); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("content=%q: got err=%v, expected %q", content, err, expected)
@@ -58,4 +59,11 @@ func FuzzWindowSurvivesFormatting(f *testing.F) {
 			t.Errorf("text=%q gave windows=%v, and after formatting %v with err=%v", text, windows, reparsed, err)
 		}
 	})
+}
+
+func TestZeroTimeIsNoUnboundedWindow(t *testing.T) {
+	windows, err := ParseWindows("--window", []string{"..0001-01-01T00:00:00Z"}, func(text string) (time.Time, error) { return time.Parse(time.RFC3339, text) })
+	if err == nil {
+		t.Errorf("got windows=%v, expected a rejection", windows)
+	}
 }
