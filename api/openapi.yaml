@@ -310,6 +310,7 @@ paths:
       responses:
         "200":
           description: The pool exists, and was created with this limit and parent, and with this opens_at if one is given.
+          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Creation"}}}
         "201":
           description: Created.
@@ -343,7 +344,7 @@ paths:
             every other one with the same force and no key is refused too.
           schema: {type: string}
       responses:
-        "204": {description: Deleted.}
+        "204": {description: Deleted., headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -838,6 +839,7 @@ components:
       description: >-
         invalid_request (400), unauthorized (401), forbidden (403), request_timeout (408) or too_large (413, 431). Nothing is saved,
         except the 400 of an excessive raise, or of a release from a pool that its grant lacks.
+      headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Name:
