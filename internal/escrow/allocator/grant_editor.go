@@ -85,8 +85,14 @@ func (editor *grantEditor) executeConfirm(current *call, record *ledger.Record) 
 	}
 	if response.Code != protocol.CodeOK {
 		var err error
-		if response.Replayed, err = editor.ledger.SaveConfirmRefusal(id, record); editor.recordError(err) {
+		if response.Replayed, err = editor.ledger.HasConfirmRefusal(id, record); editor.recordError(err) {
 			return
+		}
+		if !response.Replayed {
+			if editor.rejectIfSpaceIsLow(current, getCompletionSpaceLevel(record)) {
+				return
+			}
+			editor.ledger.SaveConfirmRefusal(id, record)
 		}
 	}
 	editor.completeWithState(current, &response, record)
@@ -177,6 +183,7 @@ func (editor *grantEditor) executeRelease(current *call, record *ledger.Record) 
 	case found:
 		editor.releaser.completeRelease(current, saved, true)
 	case editor.rejectIfSpaceIsLow(current, protocol.SpaceRefusesCompletions):
+	case remaining == 0 && editor.rejectIfSpaceIsLow(current, protocol.SpaceRefusesIDs): // Each release id adds a record.
 	case request.Quantity > remaining:
 		editor.calls.completeWithCode(current, protocol.CodeReleaseExceedsGrant)
 	case remaining == 0:
@@ -187,7 +194,7 @@ func (editor *grantEditor) executeRelease(current *call, record *ledger.Record) 
 }
 
 func (editor *grantEditor) executeCancel(current *call, record *ledger.Record) {
-	if !record.HasCancelResult && editor.rejectIfSpaceIsLow(current, protocol.SpaceRefusesCompletions) {
+	if !record.HasCancelResult && editor.rejectIfSpaceIsLow(current, getCompletionSpaceLevel(record)) {
 		return
 	}
 	if current.request.IfHeld && record.State == protocol.StateConfirmed {

@@ -20,6 +20,7 @@ func (lifecycle *poolLifecycle) executeChildRegistration(current *call) {
 		lifecycle.calls.failForPool(current, parent, protocol.CodePoolNotFound)
 	case len(account.GetAncestors())+2 > protocol.MaxPoolLevels:
 		lifecycle.calls.failForPool(current, parent, protocol.CodeTooManyLevels)
+	case !lifecycle.ledger.HasChildRow(parent.name, child) && lifecycle.rejectIfSpaceIsLow(current, protocol.SpaceRefusesRows):
 	default:
 		lifecycle.ledger.RegisterChild(parent.name, child)
 		report := &protocol.Report{Ancestors: slices.Concat([]string{parent.name}, account.GetAncestors())}

@@ -50,6 +50,9 @@ func (lifecycle *poolLifecycle) decideDeletion(pool *pool, current *call, code p
 			result = ledger.Result{Code: protocol.CodePoolHasChildren, Pool: child}
 		}
 	}
+	if result.Code != protocol.CodeOK && lifecycle.rejectIfSpaceIsLow(current, getRefusalSpaceLevel(result.Code)) {
+		return
+	}
 	if lifecycle.ledger.SaveDeletionResult(&current.request, result); result.Code != protocol.CodeOK {
 		lifecycle.calls.completeCall(current, &protocol.Response{Code: result.Code, Grant: protocol.Grant{Pool: result.Pool}})
 		return

@@ -51,6 +51,7 @@ func (raiser *limitRaiser) executeIncrease(current *call) {
 		raiser.calls.completeWithCode(current, protocol.CodeRecovering)
 	case isDecided: // An earlier disk format rejected the claim without saving the refusal.
 		raiser.calls.completeWithCode(current, protocol.CodeCancelled)
+	case raiser.rejectIfSpaceIsLow(current, protocol.SpaceRefusesIDs):
 	case account == nil || account.IsDeleted():
 		raiser.rejectIncrease(current, protocol.CodePoolNotFound)
 	case pool.getMinLimit(current)+request.Quantity > protocol.MaxUnits:

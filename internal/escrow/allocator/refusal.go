@@ -59,7 +59,7 @@ func isSavedWithGrant(operation protocol.Operation, code protocol.Code) bool {
 	}
 }
 
-// saveRefusal keeps every later copy of a call from contradicting its refusal.
+// saveRefusal keeps every later copy of a call from contradicting its refusal. Without the space for that, it replaces response.
 func (calls *callTable) saveRefusal(current *call, response *protocol.Response) {
 	result := ledger.Result{Code: response.Code, Pool: response.Grant.Pool}
 	switch {
@@ -70,7 +70,10 @@ func (calls *callTable) saveRefusal(current *call, response *protocol.Response) 
 	case result.Code == protocol.CodeConfirmed && calls.GetClusterVersion() < protocol.Version9: // An older leader would replay it after a deletion.
 	case response.Replayed || !isRevocable(result.Code) && !isRevocableByAmendment(result.Code) && result.Code != protocol.CodeConfirmed:
 	case calls.ledger.GetResult(current.caller).Code != 0: // The code is for the copies of this call alone.
-	case current.isWriteWithID():
+	case !current.isWriteWithID():
+	case current.request.Operation != protocol.OperationIncreaseLimit && calls.isSpaceLow(getRefusalSpaceLevel(result.Code)):
+		*response = protocol.Response{Code: protocol.CodeOverloaded} // executeIncrease has checked before it saved its decision.
+	default:
 		calls.ledger.SaveRefusal(&current.request, result)
 	}
 }

@@ -39,7 +39,7 @@ func (controller *saleController) executeSaleCall(current *call) {
 	case !found && controller.calls.rejectStaleCall(current, ""):
 		return
 	case account == nil && controller.isOrigin(pool):
-		if response, err := controller.ledger.RefuseSaleCall(pool.name, id); !controller.recordError(err) {
+		if response, err := controller.ledger.RefuseSaleCall(pool.name, id, !controller.isSpaceLow(protocol.SpaceRefusesIDs)); !controller.recordError(err) {
 			controller.calls.completeCall(current, &response)
 		}
 		return
@@ -57,6 +57,8 @@ func (controller *saleController) executeSaleCall(current *call) {
 		account.StartSaleAnnouncement()
 	case !sale.HasRoomFor(&requested):
 		controller.calls.completeWithCode(current, protocol.CodeTooManySaleCalls)
+		return
+	case controller.rejectIfSpaceIsLow(current, protocol.SpaceRefusesCompletions):
 		return
 	default:
 		account.AddSaleCall(id, requested, controller.now.WallMillis, controller.shard)

@@ -40,7 +40,7 @@ func (calls *callTable) applyScopedID(current *call, record *ledger.Record, isOu
 	if !request.Scope.SharesIDs || calls.GetClusterVersion() < protocol.Version9 || !pathname.IsSafe(request.ID) {
 		return nil
 	}
-	scopedID, err := calls.ledger.ResolveScopedID(request, record, isOutOfScope)
+	scopedID, err := calls.ledger.ResolveScopedID(request, record, isOutOfScope, !calls.isSpaceLow(protocol.SpaceRefusesIDs))
 	if scopedID != "" {
 		current.clientID, request.ID = request.ID, scopedID
 	}

@@ -1,11 +1,18 @@
 package allocator
 
-import "github.com/escrowd/escrowd/internal/cluster/protocol"
+import (
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
+
+func (leader *leader) isSpaceLow(level protocol.SpaceLevel) bool {
+	return leader.Log.GetSpaceLevel() >= level
+}
 
 // rejectIfSpaceIsLow completes a client's call if the shard has reached level, and reports whether it did. It saves nothing, so
 // the caller must have ruled out a replay, and must not have written.
 func (leader *leader) rejectIfSpaceIsLow(current *call, level protocol.SpaceLevel) bool {
-	isRejected := !current.isInternal && leader.Log.GetSpaceLevel() >= level
+	isRejected := !current.isInternal && leader.isSpaceLow(level)
 	if isRejected {
 		leader.calls.completeWithCode(current, protocol.CodeOverloaded)
 	}
@@ -21,5 +28,24 @@ func getRejectingSpaceLevel(request *protocol.Request) protocol.SpaceLevel {
 		return protocol.SpaceRefusesRows
 	default:
 		return protocol.SpaceRefusesGrants
+	}
+}
+
+// getCompletionSpaceLevel returns the lowest level that refuses the first confirm or cancel of an id. Only a grant may use the reserve.
+func getCompletionSpaceLevel(record *ledger.Record) protocol.SpaceLevel {
+	if record.Outcome == protocol.OutcomeGranted {
+		return protocol.SpaceRefusesCompletions
+	}
+	return protocol.SpaceRefusesIDs
+}
+
+// getRefusalSpaceLevel returns the lowest level at which a refusal is not saved. A caller can vary its parameters without limit, so
+// only the refusals that an existing grant or pool gives to a cancel or a deletion may use the reserve.
+func getRefusalSpaceLevel(code protocol.Code) protocol.SpaceLevel {
+	switch code {
+	case protocol.CodeConfirmed, protocol.CodePoolInUse, protocol.CodePoolHasChildren:
+		return protocol.SpaceRefusesCompletions
+	default:
+		return protocol.SpaceRefusesIDs
 	}
 }

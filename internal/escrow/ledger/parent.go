@@ -22,10 +22,16 @@ func getChildRowKey(parent, child string) string { return childRowPrefix + paren
 
 // RegisterChild precedes the creation of child, at the origin of parent. It does not undo RejectChild.
 func (ledger *Ledger) RegisterChild(parent, child string) {
-	_, isCommitted := ledger.rows.Get(getChildRowKey(parent, child))
-	if _, isWritten := ledger.childRows[parent][child]; !isCommitted && !isWritten {
+	if !ledger.HasChildRow(parent, child) {
 		ledger.putChildRow(parent, child, true)
 	}
+}
+
+// HasChildRow reports whether child is registered or rejected.
+func (ledger *Ledger) HasChildRow(parent, child string) bool {
+	_, isCommitted := ledger.rows.Get(getChildRowKey(parent, child))
+	_, isWritten := ledger.childRows[parent][child]
+	return isCommitted || isWritten
 }
 
 // RejectChild records that child exists, and does not have this parent.

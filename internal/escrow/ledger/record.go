@@ -63,13 +63,16 @@ func (ledger *Ledger) Confirm(id string, record *Record) {
 	ledger.putChange(id, record, cause)
 }
 
-// SaveConfirmRefusal records that a confirm of id was refused, and reports whether an earlier one was.
+// HasConfirmRefusal reports whether a confirm of the id has been refused before.
+func (ledger *Ledger) HasConfirmRefusal(id string, record *Record) (found bool, err error) {
+	_, found, err = ledger.getDependentRecord(confirmRecordPrefix+id, record)
+	return found, err
+}
+
+// SaveConfirmRefusal makes the next refused confirm of the id a replay.
 // The code needs no saving: it follows from the id's record, which is in a final state.
-func (ledger *Ledger) SaveConfirmRefusal(id string, record *Record) (isReplay bool, err error) {
-	if _, isReplay, err = ledger.getDependentRecord(confirmRecordPrefix+id, record); err == nil && !isReplay {
-		ledger.putDependentRecord(confirmRecordPrefix+id, record, change{}, nil)
-	}
-	return isReplay, err
+func (ledger *Ledger) SaveConfirmRefusal(id string, record *Record) {
+	ledger.putDependentRecord(confirmRecordPrefix+id, record, change{}, nil)
 }
 
 // GetStateBeforeRelease returns the Grant.State of a new CodeReleased for an extension or an amendment. It selects the text of

@@ -17,14 +17,16 @@ func (ledger *Ledger) GetEarlySale(pool string) (sale protocol.Sale, err error) 
 	return sale, err
 }
 
-// RefuseSaleCall saves that a call found no pool, and returns its response.
-func (ledger *Ledger) RefuseSaleCall(pool, id string) (protocol.Response, error) {
+// RefuseSaleCall saves that a call found no pool, and returns its response. Unless hasSpace is set, it only replays.
+func (ledger *Ledger) RefuseSaleCall(pool, id string, hasSpace bool) (protocol.Response, error) {
 	sale, err := ledger.GetEarlySale(pool)
 	switch {
 	case err != nil || IsSaleCallRefused(&sale, id):
 		return protocol.Response{Code: protocol.CodePoolNotFound, Replayed: true}, err
 	case len(sale.RefusedIDHashes) >= protocol.MaxSaleCalls:
 		return protocol.Response{Code: protocol.CodeTooManySaleCalls}, nil
+	case !hasSpace:
+		return protocol.Response{Code: protocol.CodeOverloaded}, nil
 	}
 	sale.RefusedIDHashes = append(sale.RefusedIDHashes, hashSaleCallID(id))
 	ledger.putPoolRecord(earlySaleRecordPrefix+pool, pool, ledger.encode(&sale))

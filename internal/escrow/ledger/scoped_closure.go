@@ -58,7 +58,8 @@ func mayGrantInScope(request *protocol.Request, scope protocol.GrantScope) bool 
 
 // ResolveScopedID returns the id under which request must run, or "" for request.ID, whose record is record. A write to an
 // unused id saves the closure for request.Scope, after which the id stays unused for that scope even if record isOutOfScope.
-func (ledger *Ledger) ResolveScopedID(request *protocol.Request, record *Record, isOutOfScope bool) (scopedID string, err error) {
+// Unless hasSpace is set, it saves nothing, and the caller must refuse every write to an unused id.
+func (ledger *Ledger) ResolveScopedID(request *protocol.Request, record *Record, isOutOfScope, hasSpace bool) (scopedID string, err error) {
 	isUnused, isWrite := record.Outcome == 0, isWriteToGrant(request)
 	isNewAdjustment := isUnused && request.Operation == protocol.OperationAdjust // It conflicts with a cancel of its scope.
 	if !isUnused && !isOutOfScope && record.Outcome != protocol.OutcomeCancelled && !record.IsAdjustment ||
@@ -67,7 +68,7 @@ func (ledger *Ledger) ResolveScopedID(request *protocol.Request, record *Record,
 	}
 	marker, _, err := ledger.getRefusalMarker(request.ID)
 	index := slices.Index(marker.closedScopes, *request.Scope)
-	if err != nil || index < 0 && (!isUnused || !isWrite || marker.isClosed) {
+	if err != nil || index < 0 && (!isUnused || !isWrite || marker.isClosed || !hasSpace) {
 		return "", err
 	}
 	if index < 0 {
