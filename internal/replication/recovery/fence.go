@@ -7,7 +7,7 @@ import (
 )
 
 // FindOfferedFence returns the fence of this member's previous run, if its holder can stand in for the fenced voter.
-// It can once the arbiter has accepted the claim of the fence's token: see rule 19.
+// It can once every arbiter has accepted the claim of its token: see rule 19.
 func (s *State) FindOfferedFence() *Fence {
 	// The former machine of a moved disk keeps a watermark that the fenced voter would accept.
 	if s.IsProven || s.HasMoved || !s.HasLog(s.ID) || slices.ContainsFunc(s.listPolledMemberships(), func(polled group.Membership) bool {
@@ -31,5 +31,10 @@ func (s *State) FindOfferedFence() *Fence {
 
 func (s *State) hasClaimedFence() bool {
 	fence := s.FindOfferedFence()
-	return fence != nil && fence.ArbiterToken == s.ClaimedToken
+	return fence != nil && len(fence.Arbiters) > 0 && len(s.ListUnclaimedArbiters(fence)) == 0
+}
+
+// ListUnclaimedArbiters returns those of fence that are not in AcceptedClaims.
+func (s *State) ListUnclaimedArbiters(fence *Fence) []Arbiter {
+	return slices.DeleteFunc(slices.Clone(fence.Arbiters), func(arbiter Arbiter) bool { return slices.Contains(s.AcceptedClaims, arbiter) })
 }

@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file format.go -io=false -tests=false
-//msgp:vartuple Evidence RecordPrefix PollResponse Fence
+//msgp:vartuple Evidence RecordPrefix PollResponse Fence Arbiter
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace group.MemberID with:uint64
 //msgp:replace Mark with:uint8
@@ -57,11 +57,17 @@ type PollResponse struct {
 	IsFenceHolder bool
 }
 
-// Fence is a voter's promise to ignore the Raft messages of Fenced until Holder or Arbiter has released its token. It is never modified.
+// Arbiter is a witness, with its token for a Fence.
+type Arbiter struct {
+	Node  topology.NodeID
+	Token uint64
+}
+
+// Fence is a voter's promise to ignore the Raft messages of Fenced until Holder or one of Arbiters has released its token. It is never modified.
 type Fence struct {
-	Fenced, Holder            group.MemberID
-	Arbiter                   topology.NodeID
-	HolderToken, ArbiterToken uint64
+	Fenced, Holder group.MemberID
+	HolderToken    uint64
+	Arbiters       []Arbiter
 	// These three are the voter's when the fence began.
 	MembershipVersion uint32
 	Term              uint64

@@ -14,6 +14,63 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Arbiter) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Node))
+	o = msgp.AppendUint64(o, z.Token)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Arbiter) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = topology.NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Token, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Arbiter) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -133,13 +190,18 @@ func (z *Evidence) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Fenced))
 	o = msgp.AppendUint64(o, uint64(z.Holder))
-	o = msgp.AppendUint32(o, uint32(z.Arbiter))
 	o = msgp.AppendUint64(o, z.HolderToken)
-	o = msgp.AppendUint64(o, z.ArbiterToken)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Arbiters)))
+	for za0001 := range z.Arbiters {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.Arbiters[za0001].Node))
+		o = msgp.AppendUint64(o, z.Arbiters[za0001].Token)
+	}
 	o = msgp.AppendUint32(o, z.MembershipVersion)
 	o = msgp.AppendUint64(o, z.Term)
 	o, err = z.Last.MarshalMsg(o)
@@ -183,18 +245,6 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Arbiter")
-				return
-			}
-			z.Arbiter = topology.NodeID(zb0004)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.HolderToken, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "HolderToken")
@@ -203,10 +253,57 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ArbiterToken, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ArbiterToken")
+			err = msgp.WrapError(err, "Arbiters")
 			return
+		}
+		if zb0004 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Arbiters) >= int(zb0004) {
+			z.Arbiters = (z.Arbiters)[:zb0004]
+		} else {
+			z.Arbiters = make([]Arbiter, zb0004)
+		}
+		for za0001 := range z.Arbiters {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Arbiters", za0001)
+				return
+			}
+			for zb0005 > 0 {
+				{
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Arbiters", za0001, "Node")
+						return
+					}
+					z.Arbiters[za0001].Node = topology.NodeID(zb0006)
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Arbiters[za0001].Token, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Arbiters", za0001, "Token")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -249,7 +346,7 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fence) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + z.Last.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Arbiters) * (12 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.Uint32Size + msgp.Uint64Size + z.Last.Msgsize()
 	return
 }
 

@@ -85,8 +85,8 @@ type State struct {
 
 	// Fence is this run's, or nil. It is saved with the runs.
 	Fence *Fence
-	// ClaimedToken is the ArbiterToken of the previous run's fence once the arbiter has accepted its claim, and otherwise 0.
-	ClaimedToken uint64
+	// AcceptedClaims holds the arbiters of the previous run's fence that have accepted this run's claim.
+	AcceptedClaims []Arbiter
 
 	// WitnessRecords holds the last response of each witness, in any round.
 	WitnessRecords map[topology.NodeID]Evidence

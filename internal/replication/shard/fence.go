@@ -14,14 +14,14 @@ import (
 )
 
 // While one voter is absent, each of the other two owns a recovery.Fence, and holds the other's. The owner ignores the
-// absent voter's Raft messages until the holder or an arbiter has released the fence. So the holder knows all that the owner
+// absent voter's Raft messages until the holder or any arbiter has released the fence. So the holder knows all that the owner
 // has promised, and after a reboot the owner need not poll the absent voter. See rule 19 of spec/recovery.md.
 
 const (
 	// fenceInterval is the period of an owner's requests.
 	fenceInterval = 2 * tickInterval
-	// fenceTimeout is the time without a response of the holder or of the arbiter after which the owner asks the other for
-	// a release, so that a later failure of that one cannot keep the fence in place. Safety does not depend on it.
+	// fenceTimeout is the time without a response of the holder or of an arbiter after which the owner asks the others for
+	// a release, so that their later failure cannot keep the fence in place. Safety does not depend on it.
 	fenceTimeout = time.Second
 )
 
@@ -30,12 +30,17 @@ type fencing struct {
 	// receiveTimes holds the time of each member's last envelope.
 	receiveTimes map[group.MemberID]time.Duration
 	// absentVoter is 0 if there is none.
-	absentVoter group.MemberID
-	// holderToken is that of the holder's last response.
-	holderToken                                          uint64
-	holderResponseAt, arbiterResponseAt, nextRequestTime time.Duration
-	isReleasing                                          bool
-	held                                                 heldFence
+	absentVoter                       group.MemberID
+	holderResponseAt, nextRequestTime time.Duration
+	// arbiterReads holds each witness's last response to a read.
+	arbiterReads map[topology.NodeID]tokenRead
+	isReleasing  bool
+	held         heldFence
+}
+
+type tokenRead struct {
+	token      uint64
+	receivedAt time.Duration
 }
 
 // heldFence is another voter's fence. Like a tokenRegister, it exists only in memory.
@@ -49,6 +54,9 @@ type heldFence struct {
 
 func (r *replica) setFence(fence *recovery.Fence) {
 	r.recovery.Fence, r.fencing.isReleasing, r.hasUnsavedMembers = fence, false, true
+	if fence == nil {
+		clear(r.fencing.arbiterReads) // Their tokens are being released.
+	}
 	r.writeLogRecord(nil)
 }
 
@@ -94,7 +102,7 @@ func (r *replica) advanceFence() {
 	f.nextRequestTime = m.clock + fenceInterval
 	if fence := r.recovery.Fence; fence != nil && fence.MembershipVersion < r.recovery.Newest.Version {
 		r.setFence(nil) // The holder has the change, which voids its copy.
-	} else if fence != nil && m.clock-min(f.holderResponseAt, f.arbiterResponseAt) >= fenceTimeout {
+	} else if fence != nil && r.isFenceUnconfirmed(fence) {
 		f.isReleasing = true
 	}
 	if r.supervisor != nil && m.config.GetClusterVersion() >= protocol.Version9 {
@@ -105,6 +113,13 @@ func (r *replica) advanceFence() {
 		}
 	}
 	r.sendFenceRequests()
+}
+
+func (r *replica) isFenceUnconfirmed(fence *recovery.Fence) bool {
+	clock := r.manager.clock
+	return clock-r.fencing.holderResponseAt >= fenceTimeout || slices.ContainsFunc(fence.Arbiters, func(arbiter recovery.Arbiter) bool {
+		return clock-r.fencing.arbiterReads[arbiter.Node].receivedAt >= fenceTimeout
+	})
 }
 
 // selectFenceHolder returns 0 unless this replica may begin a fence. Every quorum then includes the holder.
@@ -122,8 +137,8 @@ func (r *replica) selectFenceHolder() group.MemberID {
 	return others[0]
 }
 
-// listArbiters returns the witnesses that would outlast the host of this voter, and that of holder.
-func (r *replica) listArbiters(holder group.MemberID) []topology.NodeID {
+// listArbiterCandidates returns the witnesses that would outlast the host of this voter, and that of holder.
+func (r *replica) listArbiterCandidates(holder group.MemberID) []topology.NodeID {
 	witnesses := r.recovery.SelectIndependentWitnesses(r.state.membership.ListVoters())
 	return slices.DeleteFunc(append(witnesses.ListAll(), witnesses.Late...), func(node topology.NodeID) bool {
 		return r.manager.countOnHost([]topology.NodeID{r.id.GetNode(), holder.GetNode()}, node) > 0
@@ -133,20 +148,22 @@ func (r *replica) listArbiters(holder group.MemberID) []topology.NodeID {
 func (r *replica) sendFenceRequests() {
 	switch fence := r.recovery.Fence; {
 	case fence == nil:
-		if holder := r.selectFenceHolder(); holder != 0 && len(r.listArbiters(holder)) > 0 {
+		if holder := r.selectFenceHolder(); holder != 0 && len(r.listArbiterCandidates(holder)) > 0 {
 			r.sendEnvelope(&envelope{To: holder, Fence: &fenceMessage{AbsentVoter: r.fencing.absentVoter}})
 		}
 	case r.fencing.isReleasing:
 		r.sendEnvelope(&envelope{To: fence.Holder, Fence: &fenceMessage{Operation: fenceRelease, Token: fence.HolderToken}})
-		r.sendArbiterRequest(fence.Arbiter, fenceRelease, fence.ArbiterToken)
+		r.sendArbiterRequests(fence.Arbiters, fenceRelease)
 	case !r.manager.isDiskStalled():
 		r.deferOutput(deferredOutput{envelope: &envelope{To: fence.Holder, Fence: &fenceMessage{AbsentVoter: fence.Fenced, Fence: fence}}})
-		r.sendArbiterRequest(fence.Arbiter, fenceRead, 0)
+		r.sendArbiterRequests(fence.Arbiters, fenceRead)
 	}
 }
 
-func (r *replica) sendArbiterRequest(to topology.NodeID, operation fenceOperation, token uint64) {
-	r.manager.sendEnvelope(to, &envelope{Shard: r.shard, Arbiter: &fenceMessage{Operation: operation, Token: token}})
+func (r *replica) sendArbiterRequests(arbiters []recovery.Arbiter, operation fenceOperation) {
+	for _, arbiter := range arbiters {
+		r.manager.sendEnvelope(arbiter.Node, &envelope{Shard: r.shard, Arbiter: &fenceMessage{Operation: operation, Token: arbiter.Token}})
+	}
 }
 
 // serveFenceRequest is the holder's part. It responds to a read with the token 0 unless it too considers the voter absent.
@@ -187,42 +204,52 @@ func (r *replica) receiveHolderResponse(from group.MemberID, response *fenceMess
 	case fence != nil:
 		f.holderResponseAt = r.manager.clock
 	case from == r.selectFenceHolder():
-		f.holderToken, f.holderResponseAt = response.Token, r.manager.clock
-		for _, node := range r.listArbiters(from) {
-			r.sendArbiterRequest(node, fenceRead, 0)
-		}
+		f.holderResponseAt = r.manager.clock
+		r.beginFence(from, response.Token)
 	}
 }
 
-// receiveArbiterResponse makes the first witness that responds the arbiter.
+// beginFence makes an arbiter of every candidate that has responded. Until one has, it only reads their tokens.
+func (r *replica) beginFence(holder group.MemberID, holderToken uint64) {
+	var candidates, arbiters []recovery.Arbiter
+	for _, node := range r.listArbiterCandidates(holder) {
+		candidates = append(candidates, recovery.Arbiter{Node: node})
+		if read, found := r.fencing.arbiterReads[node]; found && r.manager.clock-read.receivedAt < fenceTimeout {
+			arbiters = append(arbiters, recovery.Arbiter{Node: node, Token: read.token})
+		}
+	}
+	if len(arbiters) == 0 {
+		r.sendArbiterRequests(candidates, fenceRead)
+		return
+	}
+	failpoint.Count("absent_voter_fenced")
+	r.setFence(&recovery.Fence{
+		Fenced: r.fencing.absentVoter, Holder: holder, HolderToken: holderToken, Arbiters: arbiters,
+		MembershipVersion: r.recovery.Newest.Version, Term: r.raft.GetTerm(), Last: r.raft.GetLast(),
+	})
+	r.sendFenceRequests()
+}
+
 func (r *replica) receiveArbiterResponse(from topology.NodeID, response *fenceMessage) {
-	f, fence, clock := &r.fencing, r.recovery.Fence, r.manager.clock
-	switch holder := r.selectFenceHolder(); {
+	f, fence, sender := &r.fencing, r.recovery.Fence, recovery.Arbiter{Node: from, Token: response.Token}
+	switch {
 	case r.recovery.Phase > recovery.PhaseActive:
 	case response.Operation == fenceClaim:
-		if offered := r.recovery.FindOfferedFence(); offered != nil && from == offered.Arbiter && response.Token == offered.ArbiterToken {
-			r.recovery.ClaimedToken = response.Token
+		if offered := r.recovery.FindOfferedFence(); offered != nil && slices.Contains(r.recovery.ListUnclaimedArbiters(offered), sender) {
+			r.recovery.AcceptedClaims = append(r.recovery.AcceptedClaims, sender)
 			r.completePollRound()
 		}
-	case fence == nil:
-		if response.Operation == fenceRead && holder != 0 && f.holderToken != 0 && clock-f.holderResponseAt < fenceTimeout {
-			failpoint.Count("absent_voter_fenced")
-			f.arbiterResponseAt = clock
-			r.setFence(&recovery.Fence{
-				Fenced: f.absentVoter, Holder: holder, Arbiter: from, HolderToken: f.holderToken, ArbiterToken: response.Token,
-				MembershipVersion: r.recovery.Newest.Version, Term: r.raft.GetTerm(), Last: r.raft.GetLast(),
-			})
-			r.sendFenceRequests()
-		}
-	case from != fence.Arbiter:
 	case response.Operation == fenceRelease:
-		if response.Token == fence.ArbiterToken {
+		if fence != nil && slices.Contains(fence.Arbiters, sender) {
 			r.setFence(nil)
 		}
-	case response.Token == fence.ArbiterToken:
-		f.arbiterResponseAt = clock
-	default:
+	case fence != nil && slices.ContainsFunc(fence.Arbiters, func(arbiter recovery.Arbiter) bool { return arbiter.Node == from && arbiter != sender }):
 		r.beginFenceRelease()
+	default:
+		if f.arbiterReads == nil {
+			f.arbiterReads = map[topology.NodeID]tokenRead{}
+		}
+		f.arbiterReads[from] = tokenRead{response.Token, r.manager.clock}
 	}
 }
 
@@ -238,7 +265,7 @@ func (r *replica) offerHeldFence(poll *envelope) *recovery.Fence {
 	return held.fence
 }
 
-// isBlockedByFence reports whether the fenced voter has returned, and neither the holder nor the arbiter releases the fence.
+// isBlockedByFence reports whether the fenced voter has returned, and neither the holder nor an arbiter releases the fence.
 func (r *replica) isBlockedByFence() bool {
 	fence := r.recovery.Fence
 	return fence != nil && (r.recovery.Phase == recovery.PhaseActive || r.recovery.CheckVouch() == nil) && r.raft.GetLeader() == 0 &&
@@ -247,7 +274,11 @@ func (r *replica) isBlockedByFence() bool {
 
 func (r *replica) describeFenceWait() string {
 	fence, cluster := r.recovery.Fence, r.manager.config.Cluster
-	return fmt.Sprintf("waiting for voter=%s or witness=%s to record the return of voter=%s; start or reconnect them, or run `escrowd cluster vouch --site %s`, "+
-		"which can oversell if a disk was wiped, restored or damaged", group.GetNodeName(cluster, fence.Holder.GetNode()), group.GetNodeName(cluster, fence.Arbiter),
+	var arbiterNames []string
+	for _, arbiter := range fence.Arbiters {
+		arbiterNames = append(arbiterNames, group.GetNodeName(cluster, arbiter.Node))
+	}
+	return fmt.Sprintf("waiting for voter=%s or one of witnesses=%v to record the return of voter=%s; start or reconnect them, or run `escrowd cluster vouch --site %s`, "+
+		"which can oversell if a disk was wiped, restored or damaged", group.GetNodeName(cluster, fence.Holder.GetNode()), arbiterNames,
 		group.GetNodeName(cluster, fence.Fenced.GetNode()), cluster.Sites[r.shard.GetSiteIndex()].Name)
 }

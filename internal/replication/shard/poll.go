@@ -128,8 +128,8 @@ func (r *replica) receivePollResponse(received *envelope) {
 	}
 	r.recordJoinedVoter(received.From, response)
 	r.learnEvidence(response.Evidence)
-	if fence := r.recovery.FindOfferedFence(); fence != nil && fence.ArbiterToken != r.recovery.ClaimedToken {
-		r.sendArbiterRequest(fence.Arbiter, fenceClaim, fence.ArbiterToken)
+	if fence := r.recovery.FindOfferedFence(); fence != nil {
+		r.sendArbiterRequests(r.recovery.ListUnclaimedArbiters(fence), fenceClaim)
 	}
 	r.completePollRound()
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -35,12 +36,16 @@ func TestVotersRebootInTurnWhileTheThirdIsDown(t *testing.T) {
 	})
 }
 
-// The other voter releases the fences during a cut, and the arbiters do while that voter is down.
+// The other voter releases the fences during a cut, and any one arbiter does while that voter is down.
 func TestFencedVoterReplacesAnotherAtItsReturn(t *testing.T) {
 	t.Parallel()
-	for _, isCut := range []bool{false, true} {
+	for runningIndex := range 4 {
 		scenario := newScenarioWithAbsentVoter(t, 0)
-		if isCut {
+		if witnesses := scenario.ListSiteNodes(1); runningIndex < len(witnesses) {
+			restarted := slices.Delete(witnesses, runningIndex, runningIndex+1)
+			scenario.stopAndBackUp((*Simulator).Kill, restarted)
+			scenario.startNodes(restarted)
+		} else {
 			scenario.Partition(initialVoters)
 			scenario.RunFor(progressDelay)
 		}
