@@ -6,9 +6,9 @@
 
 **Cause.** Voter 0 cannot exclude that 2 returned while 0 was paused, committed with 1 and stopped again, and that 1 is now on a snapshot.
 
-**Fix.** Rule 19 of [recovery](../spec/recovery.md). Once a voter has been absent for 15 s, each of the others *fences* it: it ignores that voter's Raft messages until either the other voter (the *holder*) or one witness (the *arbiter*) has
-released the fence. A rebooted voter gets its fence from the holder, and claims it at the arbiter. If neither has released it, every commit since has included the holder, so the absent voter knows nothing more.
-Holder and arbiter keep their tokens only in memory, so no restored disk can undo a release. No timeout affects safety. On real processes the reproduction granted 0.56 s after the start, and nothing for 20 s before.
+**Fix.** Rule 19 of [recovery](../spec/recovery.md). Once a voter has been absent for 15 s, each of the others *fences* it: it ignores that voter's Raft messages until either the other voter (the *holder*) or any of the witnesses (the *arbiters*) has
+released the fence. A rebooted voter gets its fence from the holder, and claims it at every arbiter. If none has released it, every commit since has included the holder, so the absent voter knows nothing more.
+Holder and arbiters keep their tokens only in memory, so no restored disk can undo a release. No timeout affects safety. On real processes the reproduction granted 0.56 s after the start, and nothing for 20 s before.
 
 **Rejected designs,** by argument:
 
@@ -20,16 +20,21 @@ Holder and arbiter keep their tokens only in memory, so no restored disk can und
 | A record of a clean stop on the disk | A backup of a stopped node has it too, and a power loss leaves none |
 | A restarted arbiter releases any token | It may have accepted a claim. A former machine of 1 could then commit with 2, which has not heard of the later run (`bug_restarted_arbiter_releases`) |
 
-**Cost.** There is one new stall. The fenced voter returns with its proof while the holder is down, and the arbiter became unreachable or restarted within about a second of the holder's failure, or while the owner was down too.
-With more time between the two, the owner gets a release from whichever is left. The same holds if the holder is back on an empty or marked disk. It ends when the holder starts or the arbiter is reachable, or by a vouch.
+**Two corrections** came from seeds that were forced to two sites of three, a fence after 300 ms and a final outage.
+With one arbiter, 5 of 400 ended in the stall below; with all responsive witnesses, 3 of 600. The oracle does not permit that stall, so an ordinary seed can fail on it, with `to record the return` in a status.
+In another seed a node moved without a machine id, skipped the absent voter and returned to its former machine. Those two were a proven quorum without the witnesses' commit, which marked both disks.
+The owner and the fenced voter therefore do not count each other's proof (`TestFormerMachineWithAFenceNeitherServesNorHalts`).
+
+**Cost.** There is one new stall. The fenced voter returns with its proof while the holder is down, and every arbiter became unreachable or restarted within about a second of the holder's failure, or while the owner was down too.
+With more time between the two, the owner gets a release from whichever is left. The same holds if the holder is back on an empty or marked disk. It ends when the holder starts or an arbiter that has kept running is reachable, or by a vouch.
 A vouch that ends a fence leaves it claimable if holder and arbiter were only cut off, so a later rollback of that voter is then noticed only by the witnesses.
-While a voter is absent, each of the others sends ten small requests a second. The rule needs cluster version 9.
+While a voter is absent, each of the others sends five small requests a second to the holder and to each arbiter. The rule needs cluster version 9.
 
 **What remains.**
 
 - In the first 15 s of an absence the two executions above are still the same. A shorter time would fence at every ordinary restart, and make the new stall common.
 - A cluster whose only nodes are the three voters has no arbiter. There, either 1 and 2 may commit without 0, or 0 and 1 may resume without 2: with both, the first execution followed by a restore of 1 loses a grant. The release's choice stays.
-- The skip is refused for a disk that is empty, marked or moved, and after a restart of the holder or the arbiter, or a second reboot before the first has recovered.
+- The skip is refused for a disk that is empty, marked or moved, and after a restart of the holder or an arbiter, or a second reboot before the first has recovered.
 
 **Tests.** `TestVotersRebootInTurnWhileTheThirdIsDown` is the first case. `fence_test.go` has one test for each failpoint, and `spec/fence.pml` is the model.
 `TestKnownBugRebootWhileAVoterIsDown` and `TestKnownBugFenceOutlastsItsHolderAndArbiter` are expected to fail.

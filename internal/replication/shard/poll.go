@@ -94,7 +94,7 @@ func (r *replica) respondToPoll(poll *envelope) {
 		Term:          r.raft.GetTerm(),
 		Last:          r.raft.GetLast(),
 		IsVoter:       r.state.membership.HasVoter(r.id),
-		IsProven:      r.recovery.IsProven,
+		IsProven:      r.recovery.IsProven && !r.isFenced(poll.From),
 		Mark:          r.recovery.GetMark(),
 		IsHalted:      r.recovery.IsHalted(),
 		HasPassedPoll: r.recovery.Phase == recovery.PhaseCatchingUp || r.recovery.Phase == recovery.PhaseActive,
@@ -119,8 +119,8 @@ func (r *replica) receivePollResponse(received *envelope) {
 		return
 	}
 	result := recovery.PollResult{PollResponse: response, ReceivedAt: r.manager.clock}
-	// A lost disk may have been the only one to know that the sender had a later run, which skipped the fenced voter.
-	if response.IsProven && (!response.IsFenceHolder || r.recovery.HasLog(r.id)) {
+	// The owner of a fence may have had a later run, which skipped the fenced voter. Only the holder's disk knows of that.
+	if response.IsProven && !r.isFenced(received.From) && (!response.IsFenceHolder || r.recovery.HasLog(r.id)) {
 		result.ProvenRunID = received.RunID
 	}
 	if r.recovery.Phase != recovery.PhaseActive {

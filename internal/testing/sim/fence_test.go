@@ -145,3 +145,21 @@ func TestVouchEndsAFenceWithoutHolderAndArbiter(t *testing.T) {
 	scenario.require(!scenario.hasLeadership(0) && scenario.Vouch(1, 0) == nil, "expected no leader, and an accepted vouch%s", scenario.describeReplicas(0))
 	scenario.WaitForCommits("an operator has vouched", 0)
 }
+
+// Simulated machines have no id, so the move looks like a reboot. Voter 2 never hears of the run on the new machine.
+func TestFormerMachineWithAFenceNeitherServesNorHalts(t *testing.T) {
+	t.Parallel()
+	scenario := newScenarioWithAbsentVoter(t, 0)
+	moveBack := scenario.MoveToNewMachine(1)
+	scenario.Start(1)
+	grant := scenario.grantAtShard(0, 5)
+	scenario.RunFor(witnessDelay)
+	scenario.Kill(0)
+	moveBack()
+	scenario.startNodes([]topology.NodeID{1, 2})
+	scenario.requireNoLoss(1, grant)
+	scenario.require(len(scenario.haltRecords) == 0, "haltRecords=%q, expected none", scenario.haltRecords)
+	scenario.Start(0)
+	scenario.WaitForCommits("every voter runs", scenario.listSiteShards(0)...)
+	scenario.requireNoLoss(1, grant)
+}
