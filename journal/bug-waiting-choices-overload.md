@@ -19,3 +19,11 @@ That fix gave `503 overloaded` to all but 512 of a burst of carts over 16 pools,
 **Fix:** A call beyond the limit is queued without waiters, so it adds nothing to an advance. Its units are demanded with those of the waiters, and it restarts when there is room. It is shed once it has waited 750 ms, or at once while an admitted call has.
 
 **Test:** `TestBurstOfCallsOverSeveralPoolsIsQueued` replaces the test that expected the refusals, and `TestCartsBeyondTheLimitHaveNoWaitersAndAreShed` checks the bound.
+
+## Still open
+
+A model that tested the core found that choices among 32 rows, at 2,500 a second on four cores, still fall into a lasting overload: 33 to 43% were decided, and 54% in one run with the queue.
+
+**Failed attempt:** Queueing during congestion too, with a new evaluation every 250 ms, left 6% decided in two runs, with thousands of timeouts. The likely cause is the CPU time of each evaluation, which was not profiled.
+
+An idle cluster also sheds the queue if a transfer takes over 750 ms. `TestKnownBugBurstOfCartsIsShedOnSlowLinks` shows that. The lasting overload needs real CPU costs, and has no test.

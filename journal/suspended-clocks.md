@@ -29,7 +29,10 @@ That was built as an experiment. A refusal used only floors that had been reques
 | Simulator: median refusal in `TestSteadyReleasesDoNotStarveRefusals` | 5 ms | 82 ms |
 | Nine nodes, 15,000 attempts/s on 100 pools that sell out, round trips up to 150 ms: late refusals' p99, two runs | 54 and 58 ms | 295 and 334 ms |
 | The same: rebalancing messages per response | 0.18 | 0.79 and 0.84 |
-| 6,000 choices/s on a sold-out venue: decided calls, one run each | 98 and 100% | 80% |
-| Five healthy sites at 500 ms with excess demand: `503 timeout` in 10,000 calls | 22, and 0 with the [longer pause](bug-timeouts-under-excess-demand.md) | 438, and 559 |
+| 6,000 choices/s on a sold-out venue, before a burst: decided calls | 98 to 100% in three runs | 80% in one |
+| 4,500 choices/s, after a burst | 100% in two runs | 98% in one |
 
-The last row breaks the promise of progress without any fault, so the change was dropped. Why the simulator's similar load had no timeout was not traced. Three tests of the waits and packets of sold-out pools failed too.
+It first seemed to break the promise of progress: 438 and 559 of 10,000 calls timed out under excess demand at 500 ms. After [the fix of that bug](bug-timeouts-under-excess-demand.md), one run had none.
+
+**It is not merged, and no broken promise is known.** It needs a version gate, since an older broker confirms no request, and new rules in the specification and its models. Four simulator tests failed.
+Three of them bound the refusals' waits at 10 ms, which no fix of this bug can meet, and the fourth, `TestRejectedRequestsDrawNoRightsFromAQuietSite`, was not traced. The long suite ran only in part.

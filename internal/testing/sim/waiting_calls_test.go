@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func makeFixedLatencyConfig(seed uint64, roundTrip time.Duration) Config {
@@ -84,8 +85,18 @@ func TestLargeRequestGetsUnitsThatHaveJustMoved(t *testing.T) {
 // Over ten times as many calls arrive as may have waiters, and an idle cluster grants them all.
 func TestBurstOfCallsOverSeveralPoolsIsQueued(t *testing.T) {
 	t.Parallel()
-	const poolCount, callCount = 16, 6000
-	scenario := newScenario(t, makeFixedLatencyConfig(1, 150*time.Millisecond), 0)
+	requireGrantsOfBurst(t, 6000, 150*time.Millisecond)
+}
+
+// See journal/bug-waiting-choices-overload.md.
+func TestKnownBugBurstOfCartsIsShedOnSlowLinks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "has grantedCount=", func(t *testing.T) { requireGrantsOfBurst(t, 700, 780*time.Millisecond) })
+}
+
+func requireGrantsOfBurst(t *testing.T, callCount int, roundTrip time.Duration) {
+	const poolCount = 16
+	scenario := newScenario(t, makeFixedLatencyConfig(1, roundTrip), 0)
 	pools := make([]string, poolCount)
 	for index := range pools {
 		pools[index] = fmt.Sprint("row-", index)
