@@ -56,7 +56,9 @@ type settlement struct {
 	mapVersion uint32
 	// frozenShards is in ascending order.
 	frozenShards []topology.ShardID
-	pools        map[string]*poolSum
+	// unsealedShards are those of frozenShards that can still take units.
+	unsealedShards []topology.ShardID
+	pools          map[string]*poolSum
 	// deletions has an element for each shard with a tombstone.
 	deletions map[topology.ShardID]*shardDeletions
 	// startedAtMillis is the earliest known protocol.RecoveryReport.StartedAtMillis of the frozen shards.
@@ -165,6 +167,9 @@ func (s *settlement) findFrozenShards() error {
 	for _, shard := range s.listShards() {
 		if report := reports[shard]; err == nil && report.Phase != protocol.PhaseActive {
 			s.startedAtMillis = min(s.startedAtMillis, cmp.Or(report.StartedAtMillis, math.MaxInt64))
+			if report.Phase != protocol.PhaseSealed {
+				s.unsealedShards = append(s.unsealedShards, shard)
+			}
 			s.frozenShards, s.result.Shards = append(s.frozenShards, shard), append(s.result.Shards, s.describeShard(shard, report))
 		}
 	}
@@ -247,11 +252,15 @@ func (s *settlement) planSurpluses() (grants []*plannedImport) {
 			grants = append(grants, &plannedImport{Import: protocol.Import{AssumesSold: true}, shard: shard, isSurplus: true})
 		}
 	}
+	homes := s.unsealedShards
+	if len(homes) == 0 { // A sealed shard reports the conflict.
+		homes = s.frozenShards
+	}
 	for _, pool := range s.listPools() {
 		result := PoolResult{Pool: pool.Pool, Allocated: pool.allocated, Quarantined: pool.quarantined, Surplus: pool.getSurplus()}
 		if s.options.AssumesSold && result.Surplus > 0 {
 			hash := sha256.Sum256([]byte(pool.Pool))
-			home := s.frozenShards[int(hash[0])%len(s.frozenShards)]
+			home := homes[int(hash[0])%len(homes)]
 			result.GrantID = fmt.Sprintf("@%s:%s%d-%x", s.Cluster.FormatShard(home), protocol.OperatorIDLabel, s.Cluster.CountRecoveries(), hash[:12])
 			request := protocol.Request{Operation: protocol.OperationGrant, ID: result.GrantID, Pool: pool.Pool, Quantity: result.Surplus}
 			grants = append(grants, newImport(home, RecordedCall{ImportedCall: protocol.ImportedCall{Request: request}}))
