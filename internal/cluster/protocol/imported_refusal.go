@@ -7,6 +7,8 @@ func (call *ImportedCall) GetRefusingState() State {
 		return StateExpired
 	case call.Response != nil && call.Response.Code == CodeConfirmed:
 		return StateConfirmed
+	case call.Response != nil && call.Response.Code == CodeReleased:
+		return StateReleased
 	default:
 		return StateNone
 	}

@@ -245,7 +245,7 @@ func (current *importer) applyCall(call *protocol.ImportedCall) (isAdded bool, e
 		return current.importDecision(call)
 	case current.record.IsAdjustment:
 		return false, errOtherOutcome
-	case call.IsUncertain() && current.isHoldOverdue():
+	case call.IsUncertain() && current.isHoldOverdue() && !current.isReportedAsReleased():
 		return false, nil // The hold may have expired first.
 	case operation == protocol.OperationCancel:
 		if refusal, _, err := current.GetRefusal(request); err != nil || refusal.Code == protocol.CodeIDConflict {

@@ -23,6 +23,11 @@ func (current *importer) applyReportedState() {
 	}
 }
 
+// isReportedAsReleased reports whether a refusal shows that a release or a cancel has preceded the expiry.
+func (current *importer) isReportedAsReleased() bool {
+	return slices.ContainsFunc(current.imported.Calls, func(call protocol.ImportedCall) bool { return call.GetRefusingState() == protocol.StateReleased })
+}
+
 func (current *importer) hasQuantities(items []protocol.Item) bool {
 	return !slices.ContainsFunc(items, func(item protocol.Item) bool { return item.Quantity > current.record.getPoolQuantity(item.Pool) })
 }

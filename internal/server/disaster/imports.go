@@ -78,6 +78,7 @@ func findProvenOutcome(calls []RecordedCall) protocol.Outcome {
 	for _, call := range calls {
 		switch operation := call.Request.Operation; {
 		case call.IsUncertain() || call.IsClosure() || call.IsDecision():
+		case call.GetRefusingState() == protocol.StateReleased: // A cancel without a grant has that effect too.
 		case closesID(&call.ImportedCall): // A restricted token may have closed the id only for its own scope.
 		case call.Response != nil && call.Response.Grant.Outcome != 0:
 			return call.Response.Grant.Outcome
