@@ -399,8 +399,6 @@ type LeaseGrant struct {
 	RedirectedUnits int64
 	// ReportAge is a hint beside a bound: how long ago the oldest report of another site in Availability was requested.
 	ReportAge time.Duration
-	// FreshAt is the RequestedAt of the last request that every floor in Floor was requested after.
-	FreshAt time.Duration
 }
 
 // LeaseAck says that nothing relies on a grant older than Version any longer.

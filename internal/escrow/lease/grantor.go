@@ -27,7 +27,6 @@ type GrantOptions struct {
 	Availability    protocol.Availability
 	RedirectedUnits int64
 	ReportAge       time.Duration
-	FreshAt time.Duration
 }
 
 // Grant responds to a request from another site with a floor, and to one from the own site with a bound.
@@ -55,7 +54,7 @@ func (pool *Pool) Grant(now time.Duration, request Request, options GrantOptions
 	envelope := pool.selectEnvelope(now, request.Shard)
 	envelope.LeaseGrants = append(envelope.LeaseGrants, protocol.LeaseGrant{
 		Pool: pool.name, HolderTerm: request.Term, Version: granted.version, Floor: floor,
-		Availability: options.Availability, RedirectedUnits: options.RedirectedUnits, FreshAt: options.FreshAt, ReportAge: options.ReportAge,
+		Availability: options.Availability, RedirectedUnits: options.RedirectedUnits, ReportAge: options.ReportAge,
 		RequestedAt: request.RequestedAt, Duration: granted.expiresAt - request.ReceivedAt,
 		RequestsAck: now >= leader.GetTakeoverEnd() && pool.GetObligation(request.Shard).NeedsAck,
 	})

@@ -20,7 +20,6 @@ type input struct {
 	// floor and duration are zero if the grant is void.
 	floor                 protocol.Floor
 	requestedAt, duration time.Duration
-	freshAt time.Duration
 }
 
 // pendingAck is due at once for a bound. For a floor it waits for the takeover, and for the bounds from before epoch.
@@ -76,7 +75,6 @@ func (pool *Pool) HandleGrant(now time.Duration, from topology.ShardID, term uin
 		return false
 	}
 	current.floor, current.requestedAt, current.duration = grant.Floor, grant.RequestedAt, grant.Duration
-	current.freshAt = grant.FreshAt
 	if failpoint.IsEnabled("lease_timed_from_receipt") {
 		current.requestedAt = now
 	}
@@ -153,27 +151,6 @@ func (pool *Pool) GetMaxUnallocated(now, since time.Duration) int64 {
 		since = 0
 	}
 	if now < pool.GetExpiry(siteIndex) || (since <= bound.requestedAt && !pool.leader.PrecedesSuspend(bound.requestedAt)) {
-		return min(sum.GetMaxUnallocated(), bound.floor.GetMaxUnallocated())
-	}
-	return sum.GetMaxUnallocated()
-}
-
-func (pool *Pool) GetOldestRequestTime(now time.Duration) time.Duration {
-	oldest := deadline.Never
-	for siteIndex := range pool.inputs {
-		if siteIndex != pool.leader.shard.GetSiteIndex() && now < pool.GetExpiry(siteIndex) && pool.inputs[siteIndex].floor != (protocol.Floor{}) {
-			oldest = min(oldest, pool.inputs[siteIndex].requestedAt)
-		}
-	}
-	return oldest
-}
-
-func (pool *Pool) GetFreshMaxUnallocated(now, since time.Duration) int64 {
-	sum, _ := pool.GetOwnFloor()
-	if pool.GetOldestRequestTime(now) >= since {
-		sum = sum.Add(pool.getRemoteSum(now).floor)
-	}
-	if bound := &pool.inputs[pool.leader.shard.GetSiteIndex()]; since <= bound.freshAt && !pool.leader.PrecedesSuspend(bound.requestedAt) {
 		return min(sum.GetMaxUnallocated(), bound.floor.GetMaxUnallocated())
 	}
 	return sum.GetMaxUnallocated()

@@ -93,7 +93,7 @@ func (pool *Pool) SetAccount(account *ledger.Pool) {
 
 // ProvesSoldOut reports whether the pool has had fewer than quantity unallocated units at some instant since arrivedAt.
 func (pool *Pool) ProvesSoldOut(now, arrivedAt time.Duration, quantity int64) bool {
-	return pool.leases.GetFreshMaxUnallocated(now, arrivedAt) < quantity
+	return pool.leases.GetMaxUnallocated(now, arrivedAt) < quantity
 }
 
 // GetBound returns the most units that were unallocated at some instant since arrivedAt, or protocol.NoBound. It accepts a nil pool.
@@ -101,7 +101,7 @@ func (pool *Pool) GetBound(now, arrivedAt time.Duration) int64 {
 	if pool == nil {
 		return protocol.NoBound
 	}
-	return pool.leases.GetFreshMaxUnallocated(now, arrivedAt)
+	return pool.leases.GetMaxUnallocated(now, arrivedAt)
 }
 
 // GetMinCount returns how far the leases let the shard's count fall. A nil pool has none.
