@@ -36,3 +36,5 @@ It first seemed to break the promise of progress: 438 and 559 of 10,000 calls ti
 
 **It is not merged, and no broken promise is known.** It needs a version gate, since an older broker confirms no request, and new rules in the specification and its models. Four simulator tests failed.
 Three of them bound the refusals' waits at 10 ms, which no fix of this bug can meet, and the fourth, `TestRejectedRequestsDrawNoRightsFromAQuietSite`, was not traced. The long suite ran only in part.
+
+The prototype is commit `af06087f`, which the next commit reverts. It needs `make generate`.
