@@ -142,7 +142,9 @@ func (r *replica) canCampaign() bool {
 func (r *replica) handleElectionTimeout() {
 	r.setElectionTimer(tickInterval)
 	wasPolling := r.recovery.Phase == recovery.PhasePolling
-	r.repeatPoll()
+	if r.repeatPoll(); r.recovery.Phase == recovery.PhasePolling {
+		r.saveMissingCommit()
+	}
 	// Replicas end their waits for witnesses together, and the end of the poll has set the timer by rank.
 	if r.canCampaign() && !wasPolling {
 		r.raft.Campaign()

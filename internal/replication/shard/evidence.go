@@ -64,6 +64,19 @@ func (r *replica) recheckEvidence() {
 	}
 }
 
+// saveMissingCommit syncs the latest commit that a waiting poller lacks, because the only disk with it may be lost
+// before the poll ends. As a displaced record, it can contradict a disk but not confirm one.
+func (r *replica) saveMissingCommit() {
+	last, record := r.raft.GetLast(), r.manager.witness.getRecord(r.shard)
+	if last.Index == 0 || r.recovery.Conflict != nil || r.recovery.ReachesEvidence(last) || failpoint.IsEnabled("missing_commit_not_saved") {
+		return
+	}
+	if known := r.getEvidence().OmitMembership(); record.Displaced == nil || record.Displaced.Committed.IsBefore(known.Committed) {
+		record.Shard, record.Displaced = r.shard, &known
+		r.manager.replaceWitnessRecord(record)
+	}
+}
+
 // learnEvidence acts on what a member, a witness or the watermark knows. It may retire the replica.
 func (r *replica) learnEvidence(learned recovery.Evidence) {
 	learned.Incarnation = cmp.Or(learned.Incarnation, learned.Membership.Incarnation)

@@ -58,6 +58,7 @@ type witnessRecord struct {
 	// record can contradict a disk, but not confirm one.
 	IsOutdated bool
 	// Displaced is the record that a passed-on one has replaced, until a leader has found its own history to cover it.
+	// For a shard of this site, it is the commit of saveMissingCommit.
 	Displaced      *recovery.Evidence
 	RecoveryNumber uint32
 	// VouchedRuns holds the runs that a vouch has hidden from a voter. It can be set while Evidence is zero.

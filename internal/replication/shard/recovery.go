@@ -21,6 +21,9 @@ func (r *replica) beginRecovery() {
 	loaded := r.manager.loadWatermark(r.shard)
 	r.learnEvidence(loaded.getEvidence())
 	r.learnEvidence(r.manager.witness.getEvidence(r.shard).OmitMembership())
+	if missing := r.manager.witness.getRecord(r.shard).Displaced; missing != nil {
+		r.learnEvidence(*missing)
+	}
 	if r.matchesWatermark(loaded) && !r.recovery.GetMark().IsProofVoid() {
 		failpoint.Count("watermark_matched")
 		r.clearMark()
