@@ -225,38 +225,72 @@ func (n *testNode) restartWithCrash(mutationCount int, isPowerLoss bool) {
 // TestEveryRecordLogDamaged follows the runbook, with a crash at a random step of each repair.
 func TestEveryRecordLogDamaged(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		s := startSiteWithLongLog(t)
-		s.runFor(time.Duration(seed) * 7 * time.Millisecond)
-		// Two repairs suffice only for voters that hold the last commit, so the follower that lags is the donor.
-		nodes := slices.Clone(s.nodes)
-		if nodes[0].manager.findReplica(0).supervisor.primary.GetNode() == nodes[2].id {
-			nodes[1], nodes[2] = nodes[2], nodes[1]
-		}
-		for index, node := range nodes {
-			node.kill()
-			node.fs.FlipBit(formatRecordsName(0, 0), int64(index+1)*disk.BlockSize+9, 0)
-		}
-		s.tuning = testTuning
-		for _, node := range s.nodes {
-			node.restartWithCrash(s.random.IntN(60), seed%2 == 0)
-		}
-		s.runFor(5 * time.Second) // The checkpoints of the other shards retire the WAL.
-		if s.findLeader(0) != nil {
-			t.Fatal("the shard has a leader without an intact disk")
-		}
-		quarantined, repaired := formatRecordsName(0, 0)+storage.QuarantineInfix+"-1", getRepairedName(0)
-		for index, node := range nodes[:2] {
-			node.copyFile(quarantined, repaired)
-			node.copyFile(formatRecordsName(0, 0)+".tail"+storage.QuarantineInfix+"-1", repaired+".tail")
-			if node.restartWith(node.fs); node.manager.findReplica(0).raft.GetLast().Index > 0 {
-				t.Fatal("the node has restored a log that is still damaged")
-			}
-			offset := int64(index+1) * disk.BlockSize
-			node.writeFileAt(repaired, nodes[2].readFile(quarantined)[offset:][:disk.BlockSize], offset)
-			node.restartWithCrash(s.random.IntN(60), seed%2 == 0)
+		s, nodes := startSiteWithDamagedRecordLogs(t, seed)
+		for _, node := range nodes[:2] {
+			node.repairRecordLog(nodes[2].readFile(getQuarantinedRecordsName()), seed%2 == 0)
 		}
 		s.requireSteadyState(15 * time.Second) // It looks up every acknowledged write.
 	})
+}
+
+// The operator cannot know which follower lagged. If that one halts on its repaired log, the shard needs the third repair, but no vouch.
+func TestRecordLogsAreRepairedInAnyOrder(t *testing.T) {
+	orders := [][]int{{2, 0, 1}, {0, 2, 1}, {2, 1, 0}, {1, 2, 0}, {0, 1, 2}, {1, 0, 2}}
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		s, nodes := startSiteWithDamagedRecordLogs(t, seed)
+		var donorLogs [][]byte
+		for index := range nodes {
+			donorLogs = append(donorLogs, nodes[(index+1)%len(nodes)].readFile(getQuarantinedRecordsName()))
+		}
+		for _, index := range orders[seed%uint64(len(orders))] {
+			if s.findLeader(0) == nil {
+				nodes[index].repairRecordLog(donorLogs[index], seed/6%2 == 0)
+				s.runFor(2 * time.Second)
+			}
+		}
+		s.requireSteadyState(15 * time.Second)
+	})
+}
+
+func getQuarantinedRecordsName() string {
+	return formatRecordsName(0, 0) + storage.QuarantineInfix + "-1"
+}
+
+func (n *testNode) getDamagedBlockOffset() int64 { return int64(n.id.GetIndex()+1) * disk.BlockSize }
+
+// startSiteWithDamagedRecordLogs damages another block of each voter's log of shard 0. The last of nodes can lack the last commit.
+func startSiteWithDamagedRecordLogs(t *testing.T, seed uint64) (s *testSite, nodes []*testNode) {
+	s = startSiteWithLongLog(t)
+	s.runFor(time.Duration(seed) * 7 * time.Millisecond)
+	nodes = slices.Clone(s.nodes)
+	if nodes[0].manager.findReplica(0).supervisor.primary.GetNode() == nodes[2].id {
+		nodes[1], nodes[2] = nodes[2], nodes[1]
+	}
+	for _, node := range nodes {
+		node.kill()
+		node.fs.FlipBit(formatRecordsName(0, 0), node.getDamagedBlockOffset()+9, 0)
+	}
+	s.tuning = testTuning
+	for _, node := range s.nodes {
+		node.restartWithCrash(s.random.IntN(60), seed%2 == 0)
+	}
+	s.runFor(5 * time.Second) // The checkpoints of the other shards retire the WAL.
+	if s.findLeader(0) != nil {
+		t.Fatal("the shard has a leader without an intact disk")
+	}
+	return s, nodes
+}
+
+// repairRecordLog supplies the damaged log first, and then replaces its damaged block with that of donorLog.
+func (n *testNode) repairRecordLog(donorLog []byte, isPowerLoss bool) {
+	repaired, offset := getRepairedName(0), n.getDamagedBlockOffset()
+	n.copyFile(getQuarantinedRecordsName(), repaired)
+	n.copyFile(formatRecordsName(0, 0)+".tail"+storage.QuarantineInfix+"-1", repaired+".tail")
+	if n.restartWith(n.fs); n.manager.findReplica(0).raft.GetLast().Index > 0 {
+		n.site.t.Fatal("the node has restored a log that is still damaged")
+	}
+	n.writeFileAt(repaired, donorLog[offset:][:disk.BlockSize], offset)
+	n.restartWithCrash(n.site.random.IntN(60), isPowerLoss)
 }
 
 // loopGuardFS reports the calls that would block the event loop on a frozen file system.
