@@ -7,6 +7,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
@@ -80,16 +81,35 @@ func TestLeadershipReturnsOnlyAfterSlowDisksHaveRecovered(t *testing.T) {
 }
 
 func TestDrainedLeaderWaitsForTheFlushesOfItsSuccessor(t *testing.T) {
-	s := startTestSite(t, 3, 0)
-	for _, node := range s.nodes { // Erratic disks would move the leadership before the drain.
-		node.minDiskDelay, node.maxDiskDelay = 400*time.Millisecond, 420*time.Millisecond
+	checkDrainOnSlowDisks(t, 1, 0, 500*time.Millisecond)
+	checkDrainOnSlowDisks(t, 1, 400*time.Millisecond, 420*time.Millisecond)
+}
+
+// About one seed in 17 shows it. See journal/loosened-checks.md.
+func TestKnownBugDrainOnErraticDisksRepeatsTheElection(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "hasNewLeader=true, expected 1", func(t *testing.T) {
+		for seed := range uint64(200) {
+			checkDrainOnSlowDisks(t, seed, 0, 500*time.Millisecond)
+		}
+	})
+}
+
+func checkDrainOnSlowDisks(t *testing.T, seed uint64, minDiskDelay, maxDiskDelay time.Duration) {
+	s := newTestSite(t, seed, newTestCluster(3, 0, 3))
+	s.startAll()
+	s.runFor(2 * time.Second)
+	s.requireSteadyState(0)
+	for _, node := range s.nodes {
+		node.minDiskDelay, node.maxDiskDelay = minDiskDelay, maxDiskDelay
 	}
 	s.runFor(3 * time.Second)
 	before := s.countElections()
 	s.setDrained(0, true)
 	s.runFor(10 * time.Second)
-	if count := s.countElections() - before; count != 1 || s.findLeader(0) == s.nodes[0] {
-		t.Errorf("electionCount=%d, expected 1 and a new leader", count)
+	leader := s.findLeader(0)
+	if count, hasNewLeader := s.countElections()-before, leader != nil && leader != s.nodes[0]; count != 1 || !hasNewLeader {
+		t.Fatalf("seed=%d minDiskDelay=%v: electionCount=%d hasNewLeader=%t, expected 1 and true", seed, minDiskDelay, count, hasNewLeader)
 	}
 }
 
