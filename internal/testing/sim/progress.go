@@ -18,6 +18,11 @@ const (
 	outageSettlingTime = 8 * time.Second
 	// hungDiskDetectionTime is the time from a write after which a node with a hung disk counts as failed.
 	hungDiskDetectionTime = 3 * time.Second
+
+	// TestSeeds bounds these, so that an oracle which permits more stalls cannot hide a loss of availability.
+	majorityStatistic     = "check: shard with an intact majority during an outage"
+	excusedStallStatistic = "event: excused stall of a shard with an intact majority"
+	healingVouchStatistic = "event: vouch after healing"
 )
 
 // Heal ends every fault and starts every node. From progressDelay later, it is a violation if a call
@@ -43,7 +48,7 @@ func (simulator *Simulator) vouchForUnconfirmedShards() {
 		for _, node := range simulator.ListSiteNodes(id.GetSiteIndex()) {
 			// Every voter responds, so beside an intact majority the vouch is safe on any disk. That one may hold the longest log.
 			if (simulator.nodes[node].isIntact(id) || hasIntactMajority) && simulator.Vouch(node, id) == nil {
-				simulator.statistics["event: vouch after healing"]++
+				simulator.statistics[healingVouchStatistic]++
 			}
 		}
 	}
@@ -111,7 +116,20 @@ func (simulator *Simulator) checkProgressDuringOutage() {
 	waitForCommits := simulator.expectCommits(simulator.cluster.ListShards(), "it has long had a quorum", simulator.hasQuorum)
 	simulator.requestReachableUnits()
 	waitForCommits()
+	simulator.countExcusedStalls()
 	simulator.checkVouching()
+}
+
+// countExcusedStalls counts the shards that Raft alone would let serve, and that hasQuorum permits to wait.
+func (simulator *Simulator) countExcusedStalls() {
+	for _, id := range simulator.cluster.ListShards() {
+		if simulator.hasMajority(id, (*node).isIntact) {
+			simulator.statistics[majorityStatistic]++
+			if !simulator.hasLeadership(id) && !simulator.hasQuorum(id) {
+				simulator.statistics[excusedStallStatistic]++
+			}
+		}
+	}
 }
 
 // waitForHungDiskDetection makes every shard write, if a disk hangs, and waits until that node counts as failed.

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -26,6 +27,21 @@ var (
 	variantName = flag.String("variant", "", "variant that every seed runs, instead of the one that it selects")
 	tracePath   = flag.String("trace-file", "", "file for the readable trace of one seed or scenario")
 )
+
+// excusedSeedRates holds the part of the seeds in which the oracle may excuse a stall. journal/loosened-checks.md has the measurement.
+var excusedSeedRates = map[string]float64{excusedStallStatistic: 0.07, healingVouchStatistic: 0.02}
+
+const seedsWithPrefix = "seeds with "
+
+// checkExcusedSeedCounts permits four standard deviations above excusedSeedRates.
+func checkExcusedSeedCounts(t *testing.T, statistics Statistics, seedCount uint64) {
+	for name, rate := range excusedSeedRates {
+		mean := rate * float64(seedCount)
+		if count, limit := statistics[seedsWithPrefix+name], uint64(math.Ceil(mean+4*math.Sqrt(mean))); count > limit {
+			t.Errorf("count=%d of seedCount=%d have statistic=%q, expected at most %d", count, seedCount, name, limit)
+		}
+	}
+}
 
 // openTrace returns the writer that -trace-file selects, or nil.
 func openTrace(t *testing.T) io.Writer {
@@ -106,8 +122,14 @@ func TestSeeds(t *testing.T) {
 		}
 		counts := simulator.GetStatistics()
 		counts["seeds: "+name]++
+		for statistic := range excusedSeedRates {
+			counts[seedsWithPrefix+statistic] = min(counts[statistic], 1)
+		}
 		return counts, simulator.GetError() != nil
 	})
+	if *variantName == "" { // The rates are those of the default mix of variants.
+		checkExcusedSeedCounts(t, statistics, count)
+	}
 	if t.Failed() {
 		t.Log("replay one with: go test ./internal/testing/sim -run TestSeeds -seed SEED -variant VARIANT -trace-file FILE")
 	} else {
