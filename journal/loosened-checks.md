@@ -1,0 +1,66 @@
+# A review of the checks that were changed after a failure
+
+A model that had written none of them asked of each change whether it hid a fault. [The promise check](promise-check-exemptions.md) has its own review. "Read" means that the verdict rests on the diff, and not on a run.
+
+## They hid a fault
+
+| Check, commit | What it hid | Now |
+| --- | --- | --- |
+| `TestAssumptionRestoreOfTheFirstSiteDuringACut`, deleted in `1a3bbdca` | A grown cluster's first site resumed on snapshots | Fixed in `49c4d977`. `TestRestoredFirstSiteWaitsForTheAddedSiteDuringACut` has the same steps, also requires the halt, and has a failpoint. The seeds reboot such a site too |
+| `TestFaultSequences`, "known to fail": `isolate-2,reboot-0,restore-0,REBOOT-AND-WIPE-TWO` | A loss that was called undetectable, although a voter had heard of the commit | [Fixed](bug-poller-forgets-learned-commit.md), and a test |
+| The same: `kill-0,wipe-1,REBOOT-AND-RESTORE-THREE` | A stall after the remedy, with no loss | **Open**: it still fails on layout `4`. `TestKnownBugRemedyMarksALaggingDiskBesideAnOldOne` and the README have it. No new attempt |
+| `TestDrainedLeaderWaitsForTheFlushesOfItsSuccessor`, even disks in `463a4533` | An endless hand-over, which `557b9c01` fixed, and [a repeated election](#a-drain-on-erratic-disks) | The erratic disks are back, with the original seed and limit, beside the even ones. The second fault is **open** |
+| The injector's reboot after a vouch, `2055a78d` | A loss that was called undetectable | Read. [Fixed](bug-reverted-move-after-a-vouch.md) where a witness responds. The injector omits the rest, also between machines with different ids, which only directed tests cover |
+
+## Made stricter
+
+| Check, commit | Verdict | Now |
+| --- | --- | --- |
+| `TestEveryRecordLogDamaged`, chosen voters in `913e5e87` | With the first two nodes, several of 24 seeds stall until the third repair. None loses a write. The runbook asks for a repair on each node, but no test did that | `TestRecordLogsAreRepairedInAnyOrder` needs all six orders to end without a vouch or a loss. It passed 48 seeds |
+| The stall oracle: `cfc01c0b`, `c3f80dd3`, `3fd7d336`, `8a6969ea`, `16281404`, `809794a1`, `b392f233`, `49c4d977`, and its vouch after a heal | Nothing bounded their sum. Each was read, and mirrors a wait of the [guarantees](../docs/guarantees.md#when-a-shard-waits). `809794a1` also requires the refusal of a vouch for one log | `TestSeeds` [counts and bounds them](#excused-stalls) |
+| Failpoints that lost their tests: `9e7d1376`, `49c4d977`, `e862743b` | A second rule had come to cover each scenario. Nothing showed any longer that the four tests can fail | `TestHaltWithdrawsAConfirmation` and `TestHaltedSiteConfirmsNoOtherSite` fail under `outdated_record_counted`, `TestRestoredSiteWithStaleWitnesses` under `unresponsive_witness_skipped`, and `TestSequenceWithAHaltedWitnessSiteLosesNothing` under `evidence_ignored` |
+
+## They stay
+
+| Check, commit | Verdict |
+| --- | --- |
+| Vouches in the remedy: `97ec1d17`, `4cc69552` | Read. They excuse real stalls, which have README rows and expected failures. Each is counted, and the one for outdated witnesses needs the status "have no record" |
+| The permitted loss, `b2119234` | Read. A node that gets no report cannot know of a commit. `TestOracleClassifiesKnownSequences` pins the classes |
+| `TestSequenceWithAPromotedSpareLosesNothing`, a `wait` in `4cc69552` | The sequence passes without it too, and the test keeps its failpoint |
+| `TestKnownBugHaltAfterAFalseVouchOutlastsTheDivergedDisk`: `463a4533`, `cb87cf57` | Read. Both make an expected failure show more reliably |
+| A higher `min_quantity`, `1fce28ef` | Read. [Fewer units after 250 ms](../docs/orders.md) are the documented result |
+| `TestEachTokenOpensOneStreamPerNode`, another route in `97aea11d` | The original route had 104 or 105 handshakes in eight runs, against a limit of 110. A token has one background check at a time |
+| A repeated status after 1 s, `e95a5efd` | Read. That age is promised, there is one repeat, and no write is repeated |
+| `TestChoicesSellEverySeat`: `87fcaa68`, `74ef4fda` | Read. The p99 is a missed speed target. Every seat must still sell, and every wait is bounded |
+| `TestReplicationCost`: `54e8b804`, `9d6afe2c`, `ec2ad5df` | Read. These are costs, and no promise |
+| The watchdog, `4e3f3144` | Read. An infinite loop still fails, later |
+| Property tests on one seed, `94c5b80b` | One run on random seeds, with 500 cases each instead of 100, passed in 15 packages |
+| Fewer seeds: `70e1177d`, `b67de2dd` | The 24 order seeds from before the first pass. The long tests run the full sweeps of the second |
+| Real-process tests that fail on a busy machine | Not rerun. Their limits were not changed |
+| Thin checks | Unchanged. Porcupine ended unknown in 37 of 92 searches on a busy machine; the history checker sees those runs too. Order runs have only their own checker |
+
+## Oracle changes since `121a5fa5`
+
+All were read.
+
+| Commit | Verdict |
+| --- | --- |
+| `19258334` | Stricter: it withdraws a part of the excuse of `b392f233`, and has a test |
+| `b392f233`, `49c4d977` | Looser, by the waits that the [guarantees](../docs/guarantees.md#when-a-shard-waits) now state. The bound below includes them |
+| `12e3ae89` | Stricter: a repeated settlement keeps the exact totals, where a sample had counted units in flight as allocated |
+| `36f80042` | Stricter: totals are unknown only if a surviving ledger has the tombstone. The check of the counts beside it still skips a pool whose deletion was lost |
+| `210d895b`, `e75f530b` | They only add checks |
+| `99eb642c` | It exempts a node's recovery step from the check of a report's map version. That step reads no shard |
+| `a2d59892`, `2f519a14`, `5efa7561` | Set-up only. No assertion changed |
+
+## Excused stalls
+
+Seeds 1 to 600 all passed. At the end of their outages, 1,130 shards had an intact, available majority, and the oracle let 169 of them wait, in 39 seeds. Each had to serve after the heal.
+Eight seeds needed a vouch for that. `TestSeeds` now fails if more than 7% of the seeds have such a stall, or 2% such a vouch, plus four standard deviations.
+That is 13 and 6 of 64 seeds, so CI notices only a tripling. A sweep of 1,000 permits 104 and 38.
+
+## A drain on erratic disks
+
+With 0 to 500 ms per write on every disk, a drain needs two or three elections in 6 of 100 seeds, and the shard had no leader for 2.3 to 3.5 s in the four that were traced. With even disks it needs one in all 100.
+The probable cause is that a candidate derives its timeout from its own last two flushes, which say little about the voter's next ones. Taking the last flush instead of the shorter one left 4 of 100, and was dropped.
+A timeout for the worst flush would delay every failover after one stall. `TestKnownBugDrainOnErraticDisksRepeatsTheElection` is expected to fail.
