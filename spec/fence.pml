@@ -2,12 +2,15 @@
  * Rule 19 of recovery.md. The owner fences an absent voter, and commits with it whenever it has no fence. It reboots on
  * any earlier disk, and may leave a former machine behind, whose disk and watermark later resume. The holder and the
  * arbiter restart. Every message stays deliverable forever. Logs are counts of the commits with the absent voter.
+ * In a joint membership, the incoming voter leads the owner and the absent voter, whatever the fence.
  *
  * Properties: a run that skips the absent voter gets all of those commits from the holder. After that, the former
  * machine commits nothing with the absent voter, which has not heard of the later run.
  */
 mtype = {
   correct,
+  correct_joint_membership, /* JOINT */
+  bug_incoming_voter_skipped, /* JOINT */
   bug_fenced_voter_admitted,
   bug_fence_not_synced,
   bug_holder_log_not_compared,
@@ -26,7 +29,11 @@ mtype = {
 #define MAX_TOKEN 3 /* a token is never drawn twice */
 #define MAX_FENCES 2
 #define MAX_RUN 3
+#ifdef JOINT
+#define MAX_COMMITS 0
+#else
 #define MAX_COMMITS 2
+#endif
 #define get_bit(token) (1 << (token))
 
 typedef Fence { byte holder_token, arbiter_token, commit_count, run_id };
@@ -39,6 +46,8 @@ byte arbiter_token = 1, first_released = 1, claimed_token;
 /* Bit masks of the tokens in the messages that have been sent. */
 byte holder_requests, holder_releases, arbiter_requests, arbiter_releases, claim_requests;
 byte offered_fence;
+bool has_incoming_commit, has_reported_commit;
+byte incoming_known_run = 1;
 
 #define own fences[own_fence]
 #define offered fences[offered_fence]
@@ -103,6 +112,13 @@ active proctype run_shard() {
        assert(!is(reach_commit_after_release) || fence_count == 0 || run_id > 1);
        commit_count++
      }
+#ifdef JOINT
+  :: d_step { !is_polling && run_id >= incoming_known_run; assert(!is_former_machine); has_incoming_commit = true }
+  :: d_step { is_polling; incoming_known_run = run_id; has_reported_commit = has_incoming_commit } /* it responds to the poll */
+#define has_incoming_response (incoming_known_run == run_id || is(bug_incoming_voter_skipped))
+#else
+#define has_incoming_response true
+#endif
   :: holder_commit_count = commit_count
   :: d_step { holder_token < MAX_TOKEN; holder_token++; held_fence = 0; successor_run = 0 } /* the holder restarts */
   :: d_step { /* the arbiter restarts */
@@ -125,8 +141,8 @@ active proctype run_shard() {
      }
   :: d_step { is_polling && known_run == run_id; is_polling = false; offered_fence = 0 } /* the absent voter responds too */
   :: d_step { /* skip it */
-       is_polling && offered_fence && (claimed_token == offered.arbiter_token || is(bug_claim_not_required));
-       assert(offered.commit_count == commit_count && holder_commit_count == commit_count);
+       is_polling && offered_fence && has_incoming_response && (claimed_token == offered.arbiter_token || is(bug_claim_not_required));
+       assert(offered.commit_count == commit_count && holder_commit_count == commit_count && has_reported_commit == has_incoming_commit);
        assert(!is(reach_skip_of_absent_voter));
        is_polling = false; offered_fence = 0; has_skipped = true
      }

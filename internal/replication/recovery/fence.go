@@ -21,12 +21,18 @@ func (s *State) FindOfferedFence() *Fence {
 		}
 		response := s.Responses[holder]
 		// Before the fence, the previous run may have committed entries with the fenced voter.
-		if fence := response.Fence; fence.MembershipVersion == s.Newest.Version && !s.HasResponded(fence.Fenced) &&
+		if fence := response.Fence; fence.MembershipVersion == s.Newest.Version && s.isOnlyVoterWithoutProof(fence.Fenced) &&
 			response.Term >= fence.Term && !response.Last.IsBefore(fence.Last) && s.ReachesEvidence(response.Last) {
 			return fence
 		}
 	}
 	return nil
+}
+
+// isOnlyVoterWithoutProof reports whether fenced is unresponsive, and every other polled voter has proof. The incoming voter
+// of a joint membership can lead the owner and the fenced voter, and so commit without the holder.
+func (s *State) isOnlyVoterWithoutProof(fenced group.MemberID) bool {
+	return !s.HasResponded(fenced) && !slices.ContainsFunc(s.ListPolledVoters(), func(id group.MemberID) bool { return id != fenced && !s.HasProof(id) })
 }
 
 func (s *State) hasClaimedFence() bool {

@@ -112,6 +112,32 @@ func TestFenceConfirmsOnlyTheNextRun(t *testing.T) {
 	scenario.checkRestoreAfterUnwitnessedGrant(restoreOld, heal, reconnect)
 }
 
+// Two stopped witnesses keep the swap of voter 2 for voter 3 joint. Voter 3 commits with 1 and 2, which neither the holder 0 nor the arbiter 5 learns.
+func TestFenceSkipsNoIncomingVoter(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{7}}, 9000)
+	for _, id := range []topology.NodeID{6, 4} {
+		scenario.Kill(id)
+		scenario.RunFor(absenceTime)
+	}
+	scenario.Pause(2)
+	scenario.RunFor(absenceTime)
+	restoreOld, heal := scenario.BackUpDisk(1), scenario.Partition([]topology.NodeID{0, 5})
+	scenario.Resume(2)
+	scenario.RunFor(2 * progressDelay)
+	grant := scenario.expectSuccess(3, makeGrant(scenario.MakeHomedID(0), 5))
+	scenario.Kill(2)
+	scenario.Kill(3)
+	scenario.Crash(1)
+	restoreOld()
+	heal()
+	scenario.Start(1)
+	scenario.requireNoLoss(0, grant)
+	scenario.startNodes([]topology.NodeID{2, 3})
+	scenario.WaitForCommits("every voter runs", 0)
+	scenario.expectReplay(grant)
+}
+
 // checkRestoreAfterUnwitnessedGrant leaves voter 2, which stops, with the only trace of a grant.
 func (scenario *scenario) checkRestoreAfterUnwitnessedGrant(restoreOld, heal, reconnect func()) {
 	scenario.RunFor(2 * progressDelay)
