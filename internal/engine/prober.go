@@ -242,6 +242,10 @@ func (prober *prober) runRound(route *route) {
 	if route.probeCount = route.evidence.roundCount; isSiteSuspected {
 		route.probeCount = max(route.probeCount, siteRoundCount)
 	}
+	// The response to the first query cannot arrive before a round trip has passed.
+	if now < route.awaitingSince+2*timing.FirstProbeDelay+prober.getSite(route).delay.linkRoundTrip {
+		route.probeCount = min(route.probeCount, unreachableProbeCount-1)
+	}
 }
 
 func (prober *prober) queryLeader(route *route, isSiteSuspected bool) {

@@ -63,3 +63,27 @@ func TestOnlyPromptResponsesRefundProbes(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheShortestRoundTripDelaysTheDetectionOfACut(t *testing.T) {
+	for _, test := range []struct {
+		roundTrips   []time.Duration
+		expectedTime time.Duration
+	}{
+		{nil, time.Second},
+		{[]time.Duration{5 * time.Second, 400 * time.Millisecond, 5 * time.Second}, time.Second},
+		{[]time.Duration{900 * time.Millisecond}, 1450 * time.Millisecond},
+		{[]time.Duration{5 * time.Second}, 2050 * time.Millisecond},
+	} {
+		engine, _ := newRefusalCounter(t)
+		route := engine.directory.getRoute(1)
+		for _, roundTrip := range test.roundTrips {
+			engine.directory.recordQueryResponse(route.node, roundTrip)
+		}
+		engine.now.Monotonic += time.Minute
+		runProbeRounds(engine, route, test.expectedTime-probeInterval, func(topology.NodeID) {})
+		isEarly := route.isUnreachable()
+		if runProbeRounds(engine, route, probeInterval, func(topology.NodeID) {}); isEarly || !route.isUnreachable() {
+			t.Errorf("roundTrips=%v: isEarly=%t probeCount=%d, expected an unreachable shard after %v", test.roundTrips, isEarly, route.probeCount, test.expectedTime)
+		}
+	}
+}

@@ -235,7 +235,8 @@ func (router *router) handleResponse(from topology.NodeID, forwarded *protocol.F
 		router.markParked(current.id, forwarded.ParkedPool)
 	case !forwarded.Redirected:
 		router.engine.directory.recordReply(current.route)
-		if router.engine.now.Monotonic-current.startedAt < timing.CallResendInterval {
+		latency := router.engine.now.Monotonic - current.startedAt
+		if router.engine.directory.getSiteAt(from.GetSiteIndex()).delay.limitLinkRoundTrip(latency); latency < timing.CallResendInterval {
 			current.route.promptCallStart = max(current.route.promptCallStart, current.startedAt)
 		}
 		router.reportForwarded(current)

@@ -1,11 +1,15 @@
 package engine
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
+
+// maxLinkRoundTrip bounds the time by which a distant site's cut is detected later.
+const maxLinkRoundTrip = 1500 * time.Millisecond
 
 // siteDelay distinguishes a slow site, whose responses to queries arrive late, from one that is cut off.
 type siteDelay struct {
@@ -13,6 +17,8 @@ type siteDelay struct {
 	// latest is from sender, and previous from another node, so that one slow node does not count as a slow site.
 	latest, previous time.Duration
 	expiresAt        time.Duration
+	// linkRoundTrip is the shortest round trip so far, or 0 before the first query's response. Unlike a load, a distance does not expire.
+	linkRoundTrip time.Duration
 }
 
 func (delay *siteDelay) recordRoundTrip(now time.Duration, sender topology.NodeID, roundTrip time.Duration) {
@@ -21,6 +27,13 @@ func (delay *siteDelay) recordRoundTrip(now time.Duration, sender topology.NodeI
 	}
 	delay.sender, delay.latest = sender, min(roundTrip, probeLifetime)
 	delay.expiresAt = now + delay.latest + slowSiteQueryInterval
+	delay.linkRoundTrip = cmp.Or(delay.linkRoundTrip, maxLinkRoundTrip)
+	delay.limitLinkRoundTrip(roundTrip)
+}
+
+// limitLinkRoundTrip takes the duration of any exchange with the site, since none is shorter than the link's round trip.
+func (delay *siteDelay) limitLinkRoundTrip(duration time.Duration) {
+	delay.linkRoundTrip = min(delay.linkRoundTrip, max(duration, 1))
 }
 
 // getExcess returns the time by which the site's round trip exceeds timing.FirstProbeDelay, or 0.

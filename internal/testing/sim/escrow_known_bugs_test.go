@@ -95,10 +95,13 @@ func TestKnownBugSoldOutPoolRefusesBesideStoppedBroker(t *testing.T) {
 }
 
 // See journal/bug-parked-report-was-no-reply.md.
-func TestKnownBugHealthyShardIsReachableOnSlowLinks(t *testing.T) {
+func TestKnownBugFirstCallsOfARestartedNodeFailOnSlowLinks(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "home_unreachable", func(t *testing.T) {
-		requireRefusalsOnIdleRoutes(t, 0, 900*time.Millisecond, 900*time.Millisecond)
+		scenario := newSoldOutScenario(t, 0, 900*time.Millisecond, 900*time.Millisecond)
+		scenario.Kill(0)
+		scenario.Start(0)
+		requireRefusalsAfterIdleTime(scenario)
 	})
 }
 

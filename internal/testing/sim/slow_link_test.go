@@ -9,8 +9,16 @@ import (
 
 // requireRefusalsOnIdleRoutes sends requests for a sold-out pool from one site to the shards of all. The first ones wait for leases.
 func requireRefusalsOnIdleRoutes(t *testing.T, seed uint64, minRoundTrip, maxRoundTrip time.Duration) {
+	requireRefusalsAfterIdleTime(newSoldOutScenario(t, seed, minRoundTrip, maxRoundTrip))
+}
+
+func newSoldOutScenario(t *testing.T, seed uint64, minRoundTrip, maxRoundTrip time.Duration) *scenario {
 	scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}, MinRoundTrip: minRoundTrip, MaxRoundTrip: maxRoundTrip}, 1)
 	scenario.grantAll(scenario.GetCluster().GetOrigin(showPool), 1)
+	return scenario
+}
+
+func requireRefusalsAfterIdleTime(scenario *scenario) {
 	scenario.RunFor(idleTime)
 	for _, call := range scenario.runArrivals(200*time.Millisecond, 30*time.Second, func() *Call {
 		return scenario.Submit(0, makeGrant(scenario.MakeBareID(), 1), nil)
@@ -22,6 +30,13 @@ func requireRefusalsOnIdleRoutes(t *testing.T, seed uint64, minRoundTrip, maxRou
 func TestShardThatReportsParkedCallsIsReachable(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
 		requireRefusalsOnIdleRoutes(t, seed, 530*time.Millisecond, 800*time.Millisecond)
+	})
+}
+
+func TestHealthyShardIsReachableOnSlowLinks(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		roundTrip := 900*time.Millisecond + time.Duration(seed%3)*150*time.Millisecond
+		requireRefusalsOnIdleRoutes(t, seed, roundTrip, roundTrip)
 	})
 }
 
