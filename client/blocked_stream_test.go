@@ -9,24 +9,24 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/escrowd/escrowd/internal/base/linestream"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // A node whose event loop is blocked fills its limit of calls, and then refuses each further one at once.
-func TestKnownBugOverloadRefusalsKeepTheStreamToABlockedNode(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "is still usable", func(t *testing.T) {
-		const blockedTime = time.Minute
+func TestOverloadRefusalsKeepAStreamOnlyWhileEveryCallEnds(t *testing.T) {
+	for _, isBlocked := range []bool{true, false} {
 		socket, peer := net.Pipe()
 		peer.Close()
-		blocked := newLink(&Client{}, "http://balancer", true)
-		blocked.conn, blocked.pending[0] = linestream.NewConn(socket, socket, ws.StateClientSide), &itemCall{}
-		for range blockedTime / tickInterval {
-			blocked.recordProgress(&result{Status: http.StatusServiceUnavailable, isFailure: true})
-			blocked.closeIfStalled()
+		link := newLink(&Client{}, "http://balancer", true)
+		link.conn, link.pending[0] = linestream.NewConn(socket, socket, ws.StateClientSide), &itemCall{}
+		for index := range int64(5 * time.Second / tickInterval) {
+			if link.pending[index+1] = (&itemCall{}); index > 0 || !isBlocked {
+				delete(link.pending, index)
+			}
+			link.recordProgress(&result{Status: http.StatusServiceUnavailable, isFailure: true})
+			link.closeIfStalled()
 		}
-		if blocked.suspectedUntil.Load() == 0 {
-			t.Errorf("the stream is still usable after blockedTime=%v with a pending call and only overload refusals", blockedTime)
+		if isClosed := link.suspectedUntil.Load() != 0; isClosed != isBlocked {
+			t.Errorf("isBlocked=%t: got isClosed=%t after 5 s of overload refusals", isBlocked, isClosed)
 		}
-	})
+	}
 }

@@ -81,8 +81,9 @@ type link struct {
 	// unresponsiveTime runs from the last message while one is owed, waitingTime also restarts at each timeout,
 	// and idleTime runs from the last write.
 	unresponsiveTime, waitingTime, idleTime time.Duration
-	// stalledTime runs from the last final result while one is owed, and throughout mayBePartitioned.
-	stalledTime time.Duration
+	// stalledTime runs while the call at watchedIndex is pending, and throughout mayBePartitioned. A final result restarts it.
+	stalledTime  time.Duration
+	watchedIndex int64
 	// mayBePartitioned is set behind a load balancer while the last result says that its shard is unreachable.
 	mayBePartitioned bool
 }
@@ -289,6 +290,9 @@ func (link *link) handleTick() {
 
 // recordProgress requires the mutex.
 func (link *link) recordProgress(final *result) {
+	if final.isFailure && !final.isUnreachable && !link.mayBePartitioned {
+		return // A node refuses calls for overload without its event loop.
+	}
 	if link.mayBePartitioned = link.isBalancer && final.isUnreachable; !link.mayBePartitioned {
 		link.stalledTime = 0
 	}
@@ -297,6 +301,12 @@ func (link *link) recordProgress(final *result) {
 // closeIfStalled leaves a node that sends messages but decides nothing. Heartbeats continue while its event loop
 // is blocked, and a load balancer keeps the streams of a node that fails its health check. It requires the mutex.
 func (link *link) closeIfStalled() {
+	if link.pending[link.watchedIndex] == nil && !link.mayBePartitioned {
+		for index := range link.pending {
+			link.stalledTime, link.watchedIndex = 0, index // Any call will do: a blocked node refuses later ones within a tick.
+			break
+		}
+	}
 	if link.conn == nil || len(link.pending) == 0 && !link.mayBePartitioned {
 		link.stalledTime, link.mayBePartitioned = 0, false
 	} else if link.stalledTime += tickInterval; link.stalledTime >= timing.NodeCallTimeout+2*link.responseTimeout {
