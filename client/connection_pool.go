@@ -27,6 +27,8 @@ type ConnectionPool struct {
 	current atomic.Pointer[transportSet]
 	// handshakeDuration is that of the latest TLS handshake of a call.
 	handshakeDuration atomic.Int64
+	// roundTrip is the shortest time from a request to its response, or 0 before the first. That reads the layout, which waits for nothing.
+	roundTrip atomic.Int64
 }
 
 // transportSet is immutable.
@@ -77,7 +79,7 @@ func (pool *ConnectionPool) sendRequest(request *http.Request) (*http.Response, 
 	} else if strings.HasSuffix(request.URL.EscapedPath(), eventsPath) {
 		sender.Transport = transports.events
 	}
-	return sender.Do(request.WithContext(pool.measureHandshakes(request.Context())))
+	return sender.Do(request.WithContext(pool.measureRoundTrip(pool.measureHandshakes(request.Context()))))
 }
 
 func (pool *ConnectionPool) measureHandshakes(ctx context.Context) context.Context {
@@ -90,6 +92,25 @@ func (pool *ConnectionPool) measureHandshakes(ctx context.Context) context.Conte
 			}
 		},
 	})
+}
+
+func (pool *ConnectionPool) measureRoundTrip(ctx context.Context) context.Context {
+	var connectedAt atomic.Int64
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { connectedAt.Store(int64(readClock())) },
+		GotFirstResponseByte: func() {
+			// A concurrent sample can overwrite a shorter one, which the next response corrects.
+			if sample, shortest := int64(readClock())-connectedAt.Load(), pool.roundTrip.Load(); shortest == 0 || sample < shortest {
+				pool.roundTrip.Store(max(sample, 1))
+			}
+		},
+	})
+}
+
+// scaleTimeout raises timeout to twice the round trip. A shorter one would fail the first attempt of every call to a distant
+// node, which masks a refusal of the second.
+func (pool *ConnectionPool) scaleTimeout(timeout time.Duration) time.Duration {
+	return max(timeout, min(2*time.Duration(pool.roundTrip.Load()), maxResponseTimeout))
 }
 
 // SetTLS applies config to every later connection, streams included. Open streams and calls in progress continue.

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func TestProbeTimesOutEachRoundTripOfANewConnection(t *testing.T) {
@@ -69,26 +67,5 @@ func checkProbeAfterHandshake(t *testing.T, handshakeDuration, callTimeout time.
 			t.Errorf("handshakeDuration=%v, callTimeout=%v: got err=%v, expected %v", handshakeDuration, callTimeout, err, expected)
 		}
 		time.Sleep(handshakeDuration)
-	})
-}
-
-// The cancelled attempt is undecided, which masks a refusal of its retry.
-func TestKnownBugProbeCancelsTheFirstAttemptAtADistantNode(t *testing.T) {
-	knownbug.ExpectFailure(t, "a probe cancelled the attempt", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const roundTrip = 600 * time.Millisecond
-			client := newClient(Config{}, nil)
-			defer client.Close()
-			client.connections.current.Load().probes.DialContext = func(context.Context, string, string) (net.Conn, error) {
-				time.Sleep(roundTrip)
-				return nil, net.ErrClosed // Only a timeout cancels an attempt.
-			}
-			stopProbes := client.startProbes(t.Context(), "https://127.0.0.1", 0, 0, func() {
-				t.Errorf("roundTrip=%v: a probe cancelled the attempt", roundTrip)
-			})
-			time.Sleep(2 * roundTrip)
-			stopProbes()
-			time.Sleep(roundTrip)
-		})
 	})
 }

@@ -159,7 +159,7 @@ func (link *link) ensureDialled() {
 // startDial requires the mutex.
 func (link *link) startDial() {
 	if !link.isRunning && readClock() >= link.redialAt && link.client.lifetime.Err() == nil {
-		link.isRunning = true
+		link.isRunning, link.responseTimeout = true, link.client.connections.scaleTimeout(link.responseTimeout)
 		go link.runConnection(link.getConnectionTimeout())
 	}
 }

@@ -30,7 +30,8 @@ func (client *Client) startProbes(ctx context.Context, baseURL string, waitTime 
 			case <-ctx.Done():
 				return
 			}
-			if err := client.shareProbe(baseURL, doubleUpTo(minProbeTimeout, maxCallTimeout, attemptCount)); errors.Is(err, context.DeadlineExceeded) && !hasEnded(ctx) {
+			timeout := client.connections.scaleTimeout(doubleUpTo(minProbeTimeout, maxCallTimeout, attemptCount))
+			if err := client.shareProbe(baseURL, timeout); errors.Is(err, context.DeadlineExceeded) && !hasEnded(ctx) {
 				cancelAttempt()
 			}
 		}
