@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
 // clusterWideTimeout is the first timeout of a call for which the server may wait for an unreachable site.
@@ -167,11 +170,11 @@ func (client *Client) FindGrants(ctx context.Context, filter GrantFilter) iter.S
 	path := formatPoolTarget(filter.Pool, exportSuffix, parameters...)
 	return func(yield func(Grant, error) bool) {
 		response, err := client.openResponse(ctx, true, path, maxCallTimeout, func(ctx context.Context, baseURL string, _ int) (*http.Response, error) {
-			return client.sendChecked(ctx, http.MethodGet, baseURL+path, contentTypeJSONLines, nil, nil)
+			return client.sendChecked(ctx, http.MethodGet, baseURL+path, contentTypeJSONLines, http.Header{linestream.HeartbeatHeader: {"true"}}, nil)
 		})
 		if err == nil {
 			defer response.Body.Close()
-			if err = readExport(response.Body, yield); err != nil && client.lifetime.Err() != nil {
+			if err = readExport(ctx, response.Body, yield); err != nil && client.lifetime.Err() != nil {
 				err = ErrClosed
 			}
 		}
@@ -181,8 +184,16 @@ func (client *Client) FindGrants(ctx context.Context, filter GrantFilter) iter.S
 	}
 }
 
-func readExport(body io.Reader, yield func(Grant, error) bool) error {
+func readExport(ctx context.Context, body io.Reader, yield func(Grant, error) bool) error {
 	scanner := bufio.NewScanner(body)
+	scanner.Split(func(data []byte, isAtEOF bool) (int, []byte, error) {
+		remaining := bytes.TrimLeft(data, string(linestream.HeartbeatByte))
+		if len(remaining) < len(data) {
+			linestream.ReportHeartbeat(ctx)
+		}
+		length, line, err := bufio.ScanLines(remaining, isAtEOF)
+		return len(data) - len(remaining) + length, line, err
+	})
 	for scanner.Scan() {
 		var line struct {
 			Grant

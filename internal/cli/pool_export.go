@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
 func addExportCommand(group *cobra.Command, flags *remoteFlags) {
@@ -44,7 +45,7 @@ func hasMissingShardNames(err error) bool {
 	return isProblem && strings.HasPrefix(problem.Detail, "the export is incomplete: shards=")
 }
 
-// limitExportSilence ends an export that has yielded nothing for timeout. The time that its consumer takes does not count.
+// limitExportSilence ends an export that has had neither a grant nor a heartbeat for timeout. The time that its consumer takes does not count.
 func limitExportSilence(ctx context.Context, timeout time.Duration, startExport func(context.Context) iter.Seq2[client.Grant, error]) iter.Seq2[client.Grant, error] {
 	return func(yield func(client.Grant, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -52,8 +53,9 @@ func limitExportSilence(ctx context.Context, timeout time.Duration, startExport 
 		timer := time.AfterFunc(timeout, cancel)
 		defer timer.Stop()
 		hasExpired := false
-		for grant, err := range startExport(ctx) {
-			if hasExpired = !timer.Stop() || hasExpired; hasExpired && err != nil {
+		stopTimer := func() { hasExpired = !timer.Stop() || hasExpired }
+		for grant, err := range startExport(linestream.WithHeartbeatObserver(ctx, func() { stopTimer(); timer.Reset(timeout) })) {
+			if stopTimer(); hasExpired && err != nil {
 				err = fmt.Errorf("%w: no grant arrived for --timeout=%s: %w", client.ErrUnavailable, timeout, err)
 			}
 			if !yield(grant, err) {

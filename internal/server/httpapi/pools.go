@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 )
@@ -69,7 +70,7 @@ func (server *Server) handleExport(exchange *Exchange) {
 	}
 	// The lines are written after exchange has been recycled.
 	pool, authorization := exchange.parameter, bytes.Clone(exchange.http.Request.Header.Peek("Authorization"))
-	sendsHeartbeats := len(exchange.http.Request.Header.Peek(HeartbeatHeader)) > 0
+	sendsHeartbeats := len(exchange.http.Request.Header.Peek(linestream.HeartbeatHeader)) > 0
 	exchange.WriteLines(func(output []byte) ([]byte, error) {
 		grants, err := export.ReadGrants()
 		token, isAuthenticated := server.authenticate(authorization) // After the read, which can wait for a shard.
@@ -86,7 +87,7 @@ func (server *Server) handleExport(exchange *Exchange) {
 			output = append(problem.appendDocument(output, "the export is incomplete: "+err.Error()), '\n')
 		}
 		if len(output) == 0 && err == nil && sendsHeartbeats {
-			output = append(output, HeartbeatByte)
+			output = append(output, linestream.HeartbeatByte)
 		}
 		return output, err
 	})
@@ -96,15 +97,8 @@ func (server *Server) handleExport(exchange *Exchange) {
 	}
 }
 
-const (
-	// buffersExportsHeader is sent by a balancer that reads an export ahead of a slow caller.
-	buffersExportsHeader = "Escrowd-Buffers-Exports"
-	// HeartbeatHeader makes an export send HeartbeatByte for each round of reads without a line. A proxy can then tell a
-	// filter that matches nothing from a stalled node.
-	HeartbeatHeader = "Escrowd-Heartbeat"
-	// HeartbeatByte occurs nowhere else in JSON Lines, whose strings escape it.
-	HeartbeatByte = '\t'
-)
+// buffersExportsHeader is sent by a balancer that reads an export ahead of a slow caller.
+const buffersExportsHeader = "Escrowd-Buffers-Exports"
 
 // parseStateQuery returns StateNone, which no exported grant has, if the parameter is absent.
 func (exchange *Exchange) parseStateQuery() (protocol.State, error) {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
@@ -29,7 +30,7 @@ func TestExportSurvivesCompressingBalancer(t *testing.T) {
 	routes.Handle("/", httputil.NewSingleHostReverseProxy(nodeURL))
 	routes.HandleFunc("/v1/pools/show/grants", func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Type", httpapi.ContentTypeJSONLines)
-		body := []byte(expected.String() + string(httpapi.HeartbeatByte))
+		body := []byte(expected.String() + string(linestream.HeartbeatByte))
 		if request.Header.Get("Accept-Encoding") == "gzip" {
 			writer.Header().Set("Content-Encoding", "gzip")
 			var compressed bytes.Buffer

@@ -39,7 +39,7 @@ func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Rout
 		}
 	}
 	if route.Pattern == "/v1/pools/{pool}/grants" {
-		header.Set(httpapi.HeartbeatHeader, "true")
+		header.Set(linestream.HeartbeatHeader, "true")
 		header.Set("Accept-Encoding", "identity") // A balancer may compress, and heartbeats can be removed only from plain text.
 	}
 	timer := time.AfterFunc(relayTimeout+waitTime, cancel)
@@ -75,13 +75,14 @@ func (relay *relay) copyResponse(exchange *httpapi.Exchange, response *http.Resp
 		if isExport {
 			timeout = relayExportTimeout
 		}
+		removesHeartbeats := isExport && len(exchange.GetRequestCtx().Request.Header.Peek(linestream.HeartbeatHeader)) == 0
 		exchange.WriteLines(func(output []byte) ([]byte, error) {
 			timer.Reset(timeout)
 			defer timer.Stop()
 			output = slices.Grow(output, relayChunkSize)[:relayChunkSize]
 			count, err := response.Body.Read(output)
-			if output = output[:count]; isExport {
-				output = slices.DeleteFunc(output, func(value byte) bool { return value == httpapi.HeartbeatByte })
+			if output = output[:count]; removesHeartbeats {
+				output = slices.DeleteFunc(output, func(value byte) bool { return value == linestream.HeartbeatByte })
 			}
 			return output, err
 		})

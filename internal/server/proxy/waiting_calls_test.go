@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
@@ -86,14 +86,16 @@ func TestExportRespondsBeforeItsFirstLine(t *testing.T) {
 	}
 	node.client = proxy.client
 	if body := node.sendCall(call, "").Body; body != "" {
-		t.Errorf("got body=%q without %s", body, httpapi.HeartbeatHeader)
+		t.Errorf("got body=%q without %s", body, linestream.HeartbeatHeader)
 	}
-	response, err = proxy.client.Do(node.makeRequest(call, http.NoBody, httpapi.HeartbeatHeader+": true"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	if body, _ := io.ReadAll(response.Body); !strings.ContainsRune(string(body), httpapi.HeartbeatByte) {
-		t.Errorf("got body=%q, expected a heartbeat", body)
+	for _, target := range []caller{node.caller, proxy.caller} {
+		response, err := proxy.client.Do(target.makeRequest(call, http.NoBody, linestream.HeartbeatHeader+": true"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if body, _ := io.ReadAll(response.Body); !strings.ContainsRune(string(body), linestream.HeartbeatByte) {
+			t.Errorf("got body=%q, expected a heartbeat", body)
+		}
 	}
 }
