@@ -8,6 +8,7 @@ import (
 	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -58,16 +59,18 @@ func newTransportSet(config *tls.Config) *transportSet {
 	events := transport.Clone()
 	events.MaxConnsPerHost, events.MaxIdleConnsPerHost = 0, maxIdleEventConnections
 	exports := transport.Clone()
-	exports.DialContext = dialExportConnection
+	exports.DialContext = (&net.Dialer{Timeout: nodeConnectionTimeout, Control: limitReceiveBuffer}).DialContext
 	return &transportSet{tlsConfig: config, calls: transport, events: events, exports: exports, probes: transport.Clone()}
 }
 
-func dialExportConnection(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: nodeConnectionTimeout}).DialContext(ctx, network, address)
-	if socket, isTCP := conn.(*net.TCPConn); isTCP {
-		_ = socket.SetReadBuffer(exportReceiveBufferSize) // It fails only if the connection has ended.
-	}
-	return conn, err
+// limitReceiveBuffer must precede the TCP handshake, or the kernel drops data inside the window that it has advertised.
+func limitReceiveBuffer(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) { setReceiveBuffer(syscall.SetsockoptInt, descriptor) })
+}
+
+// setReceiveBuffer is generic because the type of a descriptor differs on Windows.
+func setReceiveBuffer[Descriptor ~int | ~uintptr](setOption func(Descriptor, int, int, int) error, descriptor uintptr) {
+	_ = setOption(Descriptor(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, exportReceiveBufferSize) // The default size suits all but slow readers.
 }
 
 func (pool *ConnectionPool) sendRequest(request *http.Request) (*http.Response, error) {
