@@ -29,6 +29,8 @@ const (
 	// idleTimeout exceeds the 60 to 90 seconds of common clients and proxies, so that they close first.
 	idleTimeout   = 2 * time.Minute
 	maxHeaderSize = 16 << 10 // A query with the names of 200 pools must fit.
+	// intermediaryHeaderSize is the room beyond maxHeaderSize for the headers of a proxy, which names itself in Via.
+	intermediaryHeaderSize = 1 << 10
 )
 
 // Frontend reads, routes and limits requests, for both a Server and a proxy.
@@ -65,14 +67,14 @@ func NewFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*Pro
 	front.acceptBarrier, front.barrierErr = acceptBarrier, errors.Join(roundErr, acceptErr)
 	front.queue = admission.NewQueue(func(class admission.Class) int { return front.getRoom(class) }, roundBarrier.WaitForPoller)
 	front.http = &fasthttp.Server{
-		Handler:        closeAfterUndeclaredBody(supportHTTP10(front.limitConnections(handleRequest))),
+		Handler:        closeAfterUndeclaredBody(supportHTTP10(front.limitConnections(front.limitHeaderSize(handleRequest)))),
 		ErrorHandler:   front.handleReadError,
 		ConnState:      front.trackConnection,
 		Logger:         redactingLogger{logger},
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
-		ReadBufferSize: maxHeaderSize,
+		ReadBufferSize: maxHeaderSize + intermediaryHeaderSize,
 		// The handler reads bodies itself, after it has checked the token and reserved the memory.
 		StreamRequestBody:            true,
 		DisablePreParseMultipartForm: true,
@@ -116,6 +118,18 @@ func (front *Frontend) serveSocket(listener net.Listener, config *tls.Config, lo
 
 // GetConnectionLimit returns the number of connections above which a new one is refused.
 func (front *Frontend) GetConnectionLimit() int { return front.connectionLimit }
+
+func (front *Frontend) limitHeaderSize(handleRequest fasthttp.RequestHandler) fasthttp.RequestHandler {
+	return func(request *fasthttp.RequestCtx) {
+		header := &request.Request.Header
+		size := len(header.Method()) + len(header.RequestURI()) + len("  HTTP/1.1\r\n") + len(header.RawHeaders())
+		if size > maxHeaderSize && len(header.Peek("Via")) == 0 {
+			front.handleReadError(request, &fasthttp.ErrSmallBuffer{})
+			return
+		}
+		handleRequest(request)
+	}
+}
 
 // handleReadError responds to a request that fasthttp could not read. The error is not repeated, because
 // it may quote a header.

@@ -32,7 +32,7 @@ func (relay *relay) relayRequest(exchange *httpapi.Exchange, route *httpapi.Rout
 		defer context.AfterFunc(relay.lifetime, cancel)()
 		defer watchCaller(exchange.GetSocket(), cancel)()
 	}
-	header := http.Header{}
+	header := http.Header{"Via": {"1.1 escrowd"}} // A node then allows for the length of the proxy's own headers.
 	for _, name := range []string{"Accept", "Accept-Encoding", "If-None-Match", "Idempotency-Key"} {
 		if value := exchange.GetRequestCtx().Request.Header.Peek(name); len(value) > 0 {
 			header.Set(name, string(value))
