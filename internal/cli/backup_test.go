@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
+	"github.com/escrowd/escrowd/internal/tools/devcluster"
 )
 
 func hasBackedUp(name, text string) bool {
@@ -107,4 +109,17 @@ func TestRestoreTakesTheBackupsConfigurationInPlace(t *testing.T) {
 	startSecuredCluster(t, nil)
 	checkCommandLine(t, "cluster backup backup", false, "")
 	checkCommandLine(t, "cluster recover --site fra --config backup/cluster.toml --from backup/", false, "fra/0")
+}
+
+func TestBackupAndRecoveryExitWithUnavailableIfNoNodeResponds(t *testing.T) {
+	t.Chdir(t.TempDir())
+	basePort, err := devcluster.FindFreePorts(6)
+	requireNoError(t, err)
+	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Directory: ".", SiteCount: 1, NodesPerSite: 3, BasePort: basePort, Logger: slog.New(slog.DiscardHandler)})
+	requireNoError(t, err)
+	cluster.Stop()
+	runRemoteSteps(t, []remoteStep{
+		{"cluster backup backup --timeout 100ms", exitUnavailable, "the backup is incomplete"},
+		{"cluster recover --site fra --timeout 100ms", exitUnavailable, "no node of the configuration responds"},
+	})
 }

@@ -51,6 +51,8 @@ func GetExitCode(err error) int {
 	case errors.Is(err, errIncomplete), errors.Is(err, errDegraded), errors.Is(err, errNodeNeeded), errors.Is(err, disaster.ErrOutdatedNodes),
 		errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
 		return exitUnavailable
+	case !isProblem && (errors.Is(err, disaster.ErrBackupIncomplete) || errors.As(err, new(disaster.TimeoutError))):
+		return exitUnavailable
 	case !isProblem:
 		return exitFailure
 	}

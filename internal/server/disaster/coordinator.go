@@ -149,11 +149,14 @@ func (c *Coordinator) runTasks(tasks []*task) error {
 		case hasProgressed:
 			progressAt = c.Environment.GetTime()
 		case !c.awaitRetry(progressAt):
-			return problem
+			return TimeoutError{problem}
 		}
 	}
 	return nil
 }
+
+// TimeoutError is a problem that lasted for Coordinator.Timeout, and that may have ended when the command is repeated.
+type TimeoutError struct{ error }
 
 // awaitRetry reports false once Timeout has passed since startedAt.
 func (c *Coordinator) awaitRetry(startedAt time.Duration) bool {
@@ -216,7 +219,7 @@ func (c *Coordinator) checkNodes(includesPeers bool) (err error) {
 	}
 	switch {
 	case len(c.nodes) == 0:
-		return errors.New("no node of the configuration responds at its client_address")
+		return TimeoutError{errors.New("no node of the configuration responds at its client_address")}
 	case len(outdated) > 0:
 		return fmt.Errorf("nodes=%s %w", c.formatNodes(outdated), ErrOutdatedNodes)
 	}

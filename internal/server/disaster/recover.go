@@ -236,7 +236,7 @@ func (c *Coordinator) createShards(shards []topology.ShardID) error {
 	})
 	stopped, err := c.listStoppedShards(shards, c.Timeout, founders)
 	if len(stopped) > 0 {
-		err = fmt.Errorf("shard=%s has not started; `escrowd cluster status` names the nodes and shards that it waits for", c.Cluster.FormatShard(stopped[0]))
+		err = TimeoutError{fmt.Errorf("shard=%s has not started; `escrowd cluster status` names the nodes and shards that it waits for", c.Cluster.FormatShard(stopped[0]))}
 	}
 	return err
 }

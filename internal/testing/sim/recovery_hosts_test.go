@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -38,7 +39,7 @@ func TestPendingRecoveryIsReplacedOnlyIfMostOfItsDisksAreLost(t *testing.T) {
 			scenario.destroySite(0)
 			heal := scenario.Partition(scenario.ListSiteNodes(2))
 			_, err := scenario.Recover(options)
-			scenario.require(err != nil && strings.Contains(err.Error(), "has not started"), "err=%v, expected a pending recovery", err)
+			scenario.require(errors.As(err, new(disaster.TimeoutError)) && strings.Contains(err.Error(), "has not started"), "err=%v, expected a pending recovery", err)
 			if lostCount > 0 {
 				scenario.Destroy(initialVoters[:lostCount]...)
 				scenario.startNodes(initialVoters[:lostCount])
