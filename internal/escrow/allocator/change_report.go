@@ -120,12 +120,12 @@ func (reporter *reporter) trackAttemptRate(name string) float32 {
 	if pool == nil {
 		return 0
 	}
-	attemptRate := pool.rights.GetAttemptRate(reporter.now.Monotonic)
+	attemptRate := pool.rights.SampleAttemptRate(reporter.now.Monotonic, decayInterval)
 	if pool.isRateTracked = attemptRate >= minAttemptRate; !pool.isRateTracked {
 		return 0
 	}
 	reporter.decayingPools.Set(name, reporter.now.Monotonic+decayInterval)
-	return float32(attemptRate)
+	return attemptRate
 }
 
 func (reporter *reporter) isRecent(instant time.Duration) bool {

@@ -24,3 +24,21 @@ func TestShardWithoutAccountReportsAttemptsOnSoldOutPool(t *testing.T) {
 	scenario.requireSettledFigures(follower, []string{showPool})
 	scenario.require(follower.pools[showPool].AttemptRate == 0, "figures=%+v, expected AttemptRate=0", follower.pools[showPool])
 }
+
+// A row follows each batch at once, when a rate that decays within the second is at its peak.
+func TestAttemptRateOfBatchesIsTheirMean(t *testing.T) {
+	const batchSize, pollsPerSecond = 50, 40
+	scenario := newCheckout(t, 1e6)
+	follower := &changeFollower{shard: scenario.GetCluster().GetOrigin(showPool)}
+	for batchIndex := range 8 {
+		for range batchSize {
+			scenario.submitAtHome(makeGrant(scenario.MakeShardID(follower.shard), 1), nil)
+		}
+		for end := scenario.GetTime() + time.Second; scenario.GetTime() < end; {
+			scenario.RunFor(min(time.Second/pollsPerSecond, end-scenario.GetTime()))
+			scenario.readChanges(follower)
+			rate := follower.pools[showPool].AttemptRate
+			scenario.require(batchIndex < 3 || rate > 0.7*batchSize && rate < 1.3*batchSize, "batchIndex=%d: rate=%v, expected about %d", batchIndex, rate, batchSize)
+		}
+	}
+}
