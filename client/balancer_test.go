@@ -126,9 +126,21 @@ func TestSlowBatchesCloseNoConnection(t *testing.T) {
 }
 
 func TestBatchesOfAnUnresponsiveSiteBlockNoOtherSite(t *testing.T) {
+	checkGrantBesideBlockedBatches(t, func(fixture *fixture, index int) {
+		_ = fixture.grantUnit(t.Context(), fmt.Sprintf("@nyc/%d:%d", index%3, index))
+	})
+}
+
+func TestBatchesThatWaitForAnOffSiteCopyBlockNoLocalWrite(t *testing.T) {
+	checkGrantBesideBlockedBatches(t, func(fixture *fixture, index int) {
+		_, _ = fixture.client.ConfirmWithDurability(t.Context(), fmt.Sprintf("@fra/%d:%d", index%3, index), client.DurabilityRemote)
+	})
+}
+
+func checkGrantBesideBlockedBatches(t *testing.T, sendBlockedCall func(fixture *fixture, index int)) {
 	t.Parallel()
 	fixture := startFixture(t, noNode, func(_ topology.NodeID, request protocol.Request) protocol.Response {
-		if strings.HasPrefix(request.ID, "@nyc") {
+		if strings.HasPrefix(request.ID, "@nyc") || request.IsRemote {
 			<-t.Context().Done()
 		}
 		return responseOK
@@ -137,7 +149,7 @@ func TestBatchesOfAnUnresponsiveSiteBlockNoOtherSite(t *testing.T) {
 	fixture.client = balancer.connectClient(t)
 	startTime := time.Now()
 	for index := range 200 {
-		go func() { _ = fixture.grantUnit(t.Context(), fmt.Sprintf("@nyc/%d:%d", index%3, index)) }()
+		go sendBlockedCall(fixture, index)
 		time.Sleep(time.Millisecond) // Each call gets a batch of its own.
 	}
 	// The client abandons the first blocked batch after 4.5 s.

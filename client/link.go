@@ -70,8 +70,7 @@ type link struct {
 	isRunning bool
 	// usesBatches is set while the endpoint refuses to upgrade; see link_batches.go.
 	usesBatches bool
-	// batchQueues is keyed by the index of the home site.
-	batchQueues map[int]*batchQueue
+	batchQueues map[batchClass]*batchQueue
 	// failureCount is the number of connections that have failed since the last message. The last did so with lastErr.
 	failureCount int
 	lastErr      error
@@ -91,7 +90,7 @@ type link struct {
 func newLink(client *Client, url string, isBalancer bool) *link {
 	return &link{
 		client: client, url: url, isBalancer: isBalancer, wakeup: make(wakeup.Channel, 1),
-		pending: map[int64]*itemCall{}, batchQueues: map[int]*batchQueue{}, responseTimeout: minResponseTimeout,
+		pending: map[int64]*itemCall{}, batchQueues: map[batchClass]*batchQueue{}, responseTimeout: minResponseTimeout,
 	}
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -15,24 +16,30 @@ import (
 
 // Behind a proxy that does not support WebSocket, a link sends its calls as streamed POST /v1/batch.
 const (
-	// maxBatchesPerLink bounds the connections for each home site, each of which stays busy until its slowest item is decided.
+	// maxBatchesPerLink bounds the connections for each batchClass, each of which stays busy until its slowest item is decided.
 	maxBatchesPerLink = 16
 	maxBatchItems     = 1000
 	// maxUpgradeBackoff spaces the further attempts to open a stream.
 	maxUpgradeBackoff = time.Minute
 )
 
-// batchQueue holds the unsent calls of one home site, so that an unreachable site takes no connection from another.
+// batchClass separates the calls that an unreachable site can block, so that they take no connection from the others.
+type batchClass struct {
+	homeSiteIndex     int
+	isRemotelyDurable bool
+}
+
+// batchQueue holds the unsent calls of one batchClass.
 type batchQueue struct {
 	callQueue
 	senderCount int
 }
 
-// startBatch moves the link's queued calls to their sites' queues. It requires the mutex.
+// startBatch moves the link's queued calls to the queues of their classes. It requires the mutex.
 func (link *link) startBatch() {
 	for remainingCount := link.queue.length.Load(); remainingCount > 0 && link.queue.peekCall() != nil; remainingCount-- {
 		call := link.queue.popCall()
-		queue := link.ensureBatchQueue(call.shard.siteIndex)
+		queue := link.ensureBatchQueue(batchClass{call.shard.siteIndex, bytes.Contains(call.line, []byte(`"durability":"remote"`))})
 		if queue.isFull(call) {
 			call.endAttempt(errQueueFull)
 		} else if queue.pushCall(call); queue.senderCount < maxBatchesPerLink {
@@ -43,11 +50,11 @@ func (link *link) startBatch() {
 }
 
 // ensureBatchQueue requires the mutex.
-func (link *link) ensureBatchQueue(siteIndex int) *batchQueue {
-	if link.batchQueues[siteIndex] == nil {
-		link.batchQueues[siteIndex] = &batchQueue{}
+func (link *link) ensureBatchQueue(class batchClass) *batchQueue {
+	if link.batchQueues[class] == nil {
+		link.batchQueues[class] = &batchQueue{}
 	}
-	return link.batchQueues[siteIndex]
+	return link.batchQueues[class]
 }
 
 func (link *link) sendBatches(queue *batchQueue) {
