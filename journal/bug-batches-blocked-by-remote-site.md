@@ -6,8 +6,8 @@
 
 **Cause.** A batch keeps its connection until its slowest item is decided, and all sites shared 16 connections.
 
-**Fix.** Each home site has its own queue and connections.
+**Fix.** Each home site has its own queue and connections. Remotely durable writes wait for another site too, and delayed local grants by 2.5 s in a cut, so they have their own as well.
 
-**Test.** `TestBatchesOfAnUnresponsiveSiteBlockNoOtherSite`.
+**Tests.** `TestBatchesOfAnUnresponsiveSiteBlockNoOtherSite` and `TestBatchesThatWaitForAnOffSiteCopyBlockNoLocalWrite`.
 
 **Cost.** With ids of several sites, there are more connections and smaller batches. The shards of one site still share theirs.

@@ -10,7 +10,21 @@
 
 **Test.** `TestShardThatReportsParkedCallsIsReachable` failed on four of its eight seeds before.
 
+## Round trips over 800 ms
+
+**Symptom.** At 800 to 850 ms 7 of 100 seeds still failed, and from 900 ms all did.
+
+**Cause.** A shard that sent nothing for about 1 s was unreachable. The allowance for a slow site expires a second after its last measurement, so an idle route had none.
+
+**Fix.** A node keeps each site's shortest round trip, and a shard is not unreachable until that and 500 ms have passed. A longer timeout for all would delay the detection of every cut, and
+the latest round trip would do so after every overload. No call of 8 seeds each failed at 850, 900 and 1,100 ms, nor of 2 seeds at 1,250 ms.
+
+**Cost.** Beyond a round trip of 450 ms, a cut is reported later by the difference, and after 2 s at most.
+
+**Tests.** `TestHealthyShardIsReachableOnSlowLinks` was an expected failure. `TestOnlyTheShortestRoundTripDelaysTheDetectionOfACut` checks the cost.
+
 ## Still open
 
-A shard that sends nothing for about 1 s is unreachable. At 800 to 850 ms 7 of 100 seeds fail, and from 900 ms all do. A longer timeout would delay the detection of every cut.
-`TestKnownBugHealthyShardIsReachableOnSlowLinks` shows it.
+A node that has just started has measured nothing, so a distant site looks exactly like one that is cut off, which must be reported after 1 s. About 3% of its calls in 30 s failed
+(`TestKnownBugFirstCallsOfARestartedNodeFailOnSlowLinks`). Every starting node could query every site, which was not tried.
+At 1,400 ms about half of the calls got `503 timeout`, probably because the round trips of a lease exceed the call's timeout.

@@ -10,6 +10,16 @@
 so it also gets twice the time of a call's latest one. A model that reviewed this found that a handshake with a paused node then delayed later failovers by 4 s.
 The allowance is now at most twice the timeout, and abandoned dials do not count (`TestHandshakeWithAPausedNodeDoesNotDisableProbes`).
 
-**Cost.** A paused node is noticed one round trip later. A round trip of over 500 ms still costs a retry, which masks a refused deletion (`TestKnownBugProbeCancelsTheFirstAttemptAtADistantNode`).
+**Cost.** A paused node is noticed one round trip later.
 
 **Tests.** `TestProbeTimesOutEachRoundTripOfANewConnection` and `TestProbeAllowsForTheObservedHandshake` fail without the fix.
+
+## Round trips over 500 ms
+
+**Symptom.** A pool call was still repeated, and its refusal masked. The new test showed the same for the first grant on a stream, whose timeout starts at 250 ms.
+
+**Fix.** Both timeouts are at least twice the shortest response time of any HTTP call. A client reads the layout first, so it always has one. It is the nearest node's, so a failover to a far more distant one can still cost a retry.
+
+**Cost.** Beyond a round trip of 250 ms, a paused node is noticed after twice that.
+
+**Test.** `TestRefusalsOfADistantNodeAreNotMasked` uses a proxy with a delay of 800 ms, and failed for both calls. It replaces an expected failure whose client had never had a response, and so could not tell distance from a pause.

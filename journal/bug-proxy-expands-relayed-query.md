@@ -6,6 +6,9 @@
 
 **Cause.** The proxy encoded the parsed query again, which triples each `/`, `:`, `@`, `,` and non-ASCII byte.
 
-**Fix.** Each parameter keeps the caller's encoding if that is shorter. The proxy's own headers still replace the caller's, so a request within their length of the limit can differ.
+**Fix.** Each parameter keeps the caller's encoding if that is shorter.
+The proxy's own headers can be longer than the caller's, so a request just below the limit still got `431`. A request with `Via`, which the proxy now sends, has 1 KiB more.
 
-**Test.** `TestRelayedQueryIsEquivalentAndNoLonger`.
+**Cost.** A connection's read buffer grows from 16 to 17 KiB.
+
+**Tests.** `TestRelayedQueryIsEquivalentAndNoLonger`, and `TestProxyHasTheHeaderLimitOfANode`, which was an expected failure.

@@ -12,6 +12,9 @@ A longer timeout at the node was rejected on paper: it would have to cover a buf
 
 **Cost.** An export moves at most 64 KiB per round trip between the client and its node. nginx needs up to 1 GiB of temporary space per slow export. HAProxy's smaller buffers limit every response to 64 KiB per round trip to the caller, and 32 KiB per round trip to the node.
 
+**A bug in the fix.** A model that tested the clients saw stalls of 200 ms. The Go client shrank the buffer after the TCP handshake, so the kernel dropped data inside the advertised window. It now does so before.
+Three exports of 60,000 grants on loopback had 9 drops and took 0.43 to 0.73 s; three afterwards had none and took 0.40 to 0.47 s. No test checks the drops, which depend on timing.
+
 **Still open.** nginx's TCP passthrough, [filtered exports](bug-nginx-withholds-filtered-export.md), and the part of an export beyond 1 GiB, keep the large buffer.
 
 **Tests.** `TestExportConnectionHasFixedReceiveBuffer`, `TestNginxDrainsExportAndReportsItsTruncation`. On real processes, all 32 slow readers got their 150,000 lines.
