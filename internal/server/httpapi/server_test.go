@@ -130,7 +130,7 @@ func TestResponsesWithoutAHandlerOutliveAnIdlePeriod(t *testing.T) {
 		http.StatusContinue:                    "Expect: 100-continue\r\nContent-Length: 2\r\n\r\n",
 		http.StatusBadRequest:                  "Content-Length: many\r\n\r\n",
 		http.StatusRequestTimeout:              "",
-		http.StatusRequestHeaderFieldsTooLarge: "Cookie: " + strings.Repeat("a", maxHeaderSize),
+		http.StatusRequestHeaderFieldsTooLarge: "Cookie: " + strings.Repeat("a", maxHeaderSize+intermediaryHeaderSize),
 	} {
 		t.Run(http.StatusText(status), func(t *testing.T) {
 			t.Parallel()
