@@ -126,7 +126,7 @@ func (m *ReplicaManager) isCheckpointDue(rowBytes int) bool {
 		threshold /= lateCheckpointDivisor
 	}
 	diskBytes, recordBytes := int(m.log.wal.GetSize()), m.log.appendedOffset-m.log.checkpointOffset
-	if int64(diskBytes) >= m.space.headroomBytes && diskBytes >= m.config.Tuning.CheckpointBytes/segmentsPerCheckpoint {
+	if int64(diskBytes) >= m.space.headroomBytes && int64(diskBytes) >= m.getLowSpaceCheckpointBytes() {
 		return true // On a filling disk, the WAL's space matters more than the amortization.
 	}
 	return diskBytes >= threshold && max(recordBytes, diskBytes/paddingCostDivisor) >= checkpointAmortization*rowBytes

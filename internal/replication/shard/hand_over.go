@@ -36,7 +36,8 @@ func (s *supervisor) checkHandOver() {
 	case fasterSuccessor != 0:
 		s.yieldLeadership(fasterSuccessor)
 	case r.leadership == nil || s.isBlockingProposals():
-	case r.manager.isShuttingDown || r.manager.isDrained(r.id.GetNode()) || s.shouldReturnLeadership(successor):
+	case r.manager.isShuttingDown || r.manager.isDrained(r.id.GetNode()) || s.shouldReturnLeadership(successor),
+		s.isNearlyFull(r.id) && !s.isNearlyFull(successor):
 		s.handOver(successor)
 	}
 }
@@ -56,6 +57,9 @@ func (s *supervisor) listSuccessors() []group.MemberID {
 		// A new leader has not yet heard which followers decline.
 		return id == r.id || s.getFollower(id).currentTicks == 0 || s.getFollower(id).isDeclining || r.manager.isDrained(id.GetNode())
 	})
+	if !s.isNearlyFull(r.id) || slices.ContainsFunc(successors, func(id group.MemberID) bool { return !s.isNearlyFull(id) }) {
+		successors = slices.DeleteFunc(successors, s.isNearlyFull)
+	}
 	slices.SortFunc(successors, r.comparePreferences)
 	return successors
 }

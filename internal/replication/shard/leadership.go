@@ -111,7 +111,7 @@ func (l *Leadership) GetRecord(key string) (value []byte, found bool, err error)
 // after ReplicaManager.Advance or when the open batch grows.
 func (l *Leadership) CanPropose(now time.Duration) bool {
 	if l.isBlocked() || len(l.inflight) >= maxInflightBatches || l.isWaitingForBulkCommit() || l.replica.manager.log.isBacklogged() ||
-		l.replica.manager.isLogPausedForCheckpoint() {
+		!l.replica.manager.hasSpaceForEntries(len(l.open.data)) {
 		return false
 	}
 	log := &l.replica.manager.log

@@ -121,7 +121,11 @@ func (r *replica) admitLeaderMessage(from group.MemberID, message *raftMessage) 
 	if !isOffer {
 		r.recordLeaderCommit(message.Commit)
 	}
-	if len(message.Entries) > 0 && r.manager.isLogPausedForCheckpoint() {
+	dataBytes := 0
+	for _, entry := range message.Entries {
+		dataBytes += len(entry.Data)
+	}
+	if len(message.Entries) > 0 && !r.manager.hasSpaceForEntries(dataBytes) {
 		return false
 	}
 	// Refusing appends bounds the unapplied entries while the record store's disk is behind.

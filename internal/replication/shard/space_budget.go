@@ -24,6 +24,8 @@ const (
 	spareSegmentFactor = 4
 	// measurementsPerCheckpoint bounds the WAL's growth between two measurements, which otherwise run once per tick.
 	measurementsPerCheckpoint = 32
+	// A new WAL segment takes at most 1/allocationDivisor of the free space, and the WAL's frames about 1/walDivisor.
+	allocationDivisor, walDivisor = 16, 8
 
 	// maxAdmittedRowBytes is half of what a checkpoint can hold. The rest is for the pools that other shards create.
 	maxAdmittedRowBytes = 2 << 30
@@ -38,8 +40,8 @@ type spaceBudget struct {
 	// isEnabled is false on a file system that reports no size.
 	isEnabled   bool
 	isMeasuring bool
-	// measuredOffset is sharedLog.appendedOffset at the start of the last measurement.
-	measuredOffset int
+	// startedOffset and measuredOffset are getWriteOffset at the start of the last measurement, and of the last finished one.
+	startedOffset, measuredOffset int64
 	// temporaryBytes is the size of the checkpoints that are being written. The budget already includes it.
 	temporaryBytes atomic.Int64
 	// pendingBytes is their expected final size.
@@ -75,11 +77,11 @@ func (m *ReplicaManager) advanceSpaceBudget(isTick bool) {
 		m.measureRows()
 	}
 	budget, fs := &m.space, m.config.FS
-	isDue := isTick || m.log.appendedOffset-budget.measuredOffset >= m.config.Tuning.CheckpointBytes/measurementsPerCheckpoint
+	isDue := isTick || m.getWriteOffset()-budget.startedOffset >= int64(m.config.Tuning.CheckpointBytes/measurementsPerCheckpoint)
 	if !budget.isEnabled || !isDue || budget.isMeasuring || m.err != nil {
 		return
 	}
-	budget.isMeasuring, budget.measuredOffset = true, m.log.appendedOffset
+	budget.isMeasuring, budget.startedOffset = true, m.getWriteOffset()
 	var sizeBytes, availableBytes uint64
 	m.config.Executor.Submit(func() (err error) {
 		sizeBytes, availableBytes, err = fs.MeasureSpace()
@@ -87,9 +89,35 @@ func (m *ReplicaManager) advanceSpaceBudget(isTick bool) {
 		return err
 	}, func(err error) {
 		if budget.isMeasuring = false; err == nil && m.err == nil { // The next write reports a failed disk.
+			budget.measuredOffset = budget.startedOffset
 			m.updateSpaceBudget(int64(sizeBytes), int64(availableBytes))
 		}
 	})
+}
+
+// getWriteOffset counts the bytes of the WAL's records, and a block of padding for each flush.
+func (m *ReplicaManager) getWriteOffset() int64 {
+	return int64(m.log.appendedOffset) + int64(m.log.syncCount)*disk.BlockSize
+}
+
+// getWritableBytes returns what replication may still write. The rest of the disk is for elections and a restart.
+func (m *ReplicaManager) getWritableBytes() int64 {
+	if !m.space.isEnabled {
+		return math.MaxInt64
+	}
+	return m.space.availableBytes - m.getMinReserve()/8 - 2*(m.getWriteOffset()-m.space.measuredOffset)
+}
+
+// hasSpaceForEntries is the last check before ENOSPC, for the writes that no level refuses, and for a node that fills before its
+// peers. Each entry is written twice: to the WAL and to a record log.
+func (m *ReplicaManager) hasSpaceForEntries(dataBytes int) bool {
+	return m.getWritableBytes() >= 2*int64(dataBytes) && !m.isLogPausedForCheckpoint()
+}
+
+// getLowSpaceCheckpointBytes returns the size of the WAL at which a node without headroom checkpoints.
+func (m *ReplicaManager) getLowSpaceCheckpointBytes() int64 {
+	checkpointBytes := int64(m.config.Tuning.CheckpointBytes)
+	return min(checkpointBytes/segmentsPerCheckpoint, max(checkpointBytes/measurementsPerCheckpoint, m.space.availableBytes/walDivisor))
 }
 
 // getMinReserve covers the WAL's next segment, and the copy of its last one that a restart makes.
@@ -125,6 +153,7 @@ func (m *ReplicaManager) updateSpaceBudget(sizeBytes, availableBytes int64) {
 		m.config.Logger.Info("disk space is sufficient again", "available_bytes", availableBytes)
 	}
 	m.space.availableBytes, m.space.headroomBytes, m.space.level = availableBytes, availableBytes-rowReserve, level
+	m.log.wal.LimitAllocation(availableBytes / allocationDivisor)
 	m.log.wal.SetLowSpace(m.space.headroomBytes < spareSegmentFactor*checkpointBytes)
 }
 
@@ -205,7 +234,7 @@ func (m *ReplicaManager) isLogPausedForCheckpoint() bool {
 }
 
 // GetSpaceLevel returns the lowest level at which a quorum has space, or a higher one near a limit of the file formats. One
-// full disk thus stops only its node, like any other failure.
+// full disk thus pauses only its node's replicas.
 func (l *Leadership) GetSpaceLevel() protocol.SpaceLevel {
 	r := l.replica
 	if l.hasEnded {
@@ -232,6 +261,14 @@ func (s *supervisor) getQuorumSpaceLevel() (level protocol.SpaceLevel) {
 		level++
 	}
 	return level
+}
+
+// isNearlyFull reports whether a member may soon have to refuse entries.
+func (s *supervisor) isNearlyFull(id group.MemberID) bool {
+	if id == s.replica.id {
+		return s.replica.manager.space.level >= protocol.SpaceRefusesCompletions
+	}
+	return s.getFollower(id).spaceLevel >= protocol.SpaceRefusesCompletions
 }
 
 func getFormatSpaceLevel(rowBytes, recordLength int64) protocol.SpaceLevel {

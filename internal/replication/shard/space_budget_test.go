@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math"
+	"math/bits"
 	"strings"
 	"syscall"
 	"testing"
@@ -37,11 +38,15 @@ func (n *testNode) measureAvailableBytes() uint64 {
 
 func (n *testNode) setAvailableBytes(availableBytes uint64) {
 	for range 2 { // After the first, the WAL removes its spare segments.
-		sizeBytes, previousBytes, err := n.fs.MeasureSpace()
-		n.requireNoError(err)
-		n.fs.SetFaults(disk.Faults{SizeBytes: sizeBytes - previousBytes + availableBytes})
+		n.resizeVolume(availableBytes)
 		n.site.runFor(2 * tickInterval)
 	}
+}
+
+func (n *testNode) resizeVolume(availableBytes uint64) {
+	sizeBytes, previousBytes, err := n.fs.MeasureSpace()
+	n.requireNoError(err)
+	n.fs.SetFaults(disk.Faults{SizeBytes: sizeBytes - previousBytes + availableBytes})
 }
 
 func (s *testSite) getSpaceLevel() protocol.SpaceLevel {
@@ -106,19 +111,22 @@ func TestAdmittedRowsLeaveSpaceForTheirCompletion(t *testing.T) {
 func TestSpaceLevelIsThatOfAQuorum(t *testing.T) {
 	for lowNodes := range 8 {
 		s := startSiteOnVolumes(t, 100<<20)
-		lowCount := 0
-		for index, node := range s.nodes {
-			if lowNodes&(1<<index) != 0 {
-				node.setAvailableBytes(100 << 10)
-				lowCount++
+		lowCount := bits.OnesCount(uint(lowNodes))
+		runOnLowDisks := func(duration time.Duration) { // Takes away what the checkpoints free.
+			for end := s.now + duration; s.now < end; s.runFor(time.Millisecond) {
+				for index, node := range s.nodes {
+					if lowNodes&(1<<index) != 0 && node.manager != nil {
+						node.resizeVolume(100 << 10)
+					}
+				}
 			}
 		}
-		s.runFor(3 * tickInterval)
+		runOnLowDisks(7 * tickInterval)
 		if level := s.getSpaceLevel(); (level == protocol.SpaceRefusesCompletions) != (lowCount >= 2) || lowCount < 2 && level != protocol.SpaceSufficient {
 			t.Errorf("lowNodes=%03b has level=%d", lowNodes, level)
 		}
 		s.nodes[2].kill()
-		s.runFor(2 * responsiveTimeout)
+		runOnLowDisks(2 * responsiveTimeout)
 		if level := s.getSpaceLevel(); (level == protocol.SpaceRefusesCompletions) != (lowNodes&0b011 != 0) {
 			t.Errorf("lowNodes=%03b has level=%d without node 2", lowNodes, level)
 		}
@@ -309,5 +317,75 @@ func TestMemberThatFailsInEachSnapshotIsReplaced(t *testing.T) {
 	})
 	if restartCount < 5 {
 		t.Errorf("restartCount=%d, expected repeated transfers", restartCount)
+	}
+}
+
+// requireFreeSpace stands in for ENOSPC, which disk.Faults.SizeBytes does not cause.
+func (s *testSite) requireFreeSpace() {
+	s.t.Helper()
+	for _, node := range s.nodes {
+		if node.manager != nil && node.measureAvailableBytes() == 0 {
+			s.t.Fatalf("node=%d has filled its disk with files=%q", node.id, node.listFiles(""))
+		}
+	}
+}
+
+// writeIgnoringSpaceLevel calls write on the first shard's leader every 2 ms, if it can propose, and returns the number of calls.
+func (s *testSite) writeIgnoringSpaceLevel(duration time.Duration, write func(l *Leadership, index int)) (writeCount int) {
+	s.t.Helper()
+	for end := s.now + duration; s.now < end; s.requireFreeSpace() {
+		if leader := s.findLeader(0); leader != nil {
+			leader.runOnLoop(leader.manager, func() {
+				if l := leader.manager.findReplica(0).leadership; l != nil && l.CanPropose(s.now) {
+					write(l, writeCount)
+					writeCount++
+				}
+			})
+		}
+		s.runFor(2 * time.Millisecond)
+	}
+	return writeCount
+}
+
+func TestFullVotersWaitForSpace(t *testing.T) {
+	const availableBytes, valueBytes = 1 << 20, 8 << 10
+	for fullNodes := uint(1); fullNodes < 8; fullNodes++ {
+		t.Run(fmt.Sprintf("%03b", fullNodes), func(t *testing.T) {
+			s := startSiteOnVolumes(t, 100<<20)
+			for index, node := range s.nodes {
+				if fullNodes&(1<<index) != 0 {
+					node.setAvailableBytes(availableBytes)
+				}
+			}
+			s.writeIgnoringSpaceLevel(time.Second, func(l *Leadership, index int) { l.PutRecord(fmt.Sprint("grant-", index), make([]byte, valueBytes)) })
+			if s.writeInterval = 10 * time.Millisecond; bits.OnesCount(fullNodes) == 1 {
+				for range 3 { // The preferred leader must not return while it is full.
+					s.runFor(time.Second)
+					for _, shard := range s.cluster.ListShards() {
+						s.waitForCommit(100*time.Millisecond, shard)
+					}
+				}
+			}
+			s.requireFreeSpace()
+			for _, node := range s.nodes {
+				node.setAvailableBytes(50 << 20)
+			}
+			s.requireSteadyState(15 * time.Second)
+		})
+	}
+}
+
+// The messages of other shards rewrite rows at every level.
+func TestRewrittenRowsDoNotExhaustTheReserve(t *testing.T) {
+	for _, availableBytes := range []uint64{500 << 10, 640 << 10, 960 << 10} {
+		s := startSiteOnVolumes(t, 100<<20)
+		for _, node := range s.nodes {
+			node.setAvailableBytes(availableBytes)
+		}
+		s.writeIgnoringSpaceLevel(2*time.Second, func(l *Leadership, index int) {
+			if l.PutRow(fmt.Sprint("pool-", index%100), make([]byte, 100)); l.GetSpaceLevel() >= protocol.SpaceRefusesCompletions {
+				t.Fatalf("availableBytes=%d: the shard refuses completions at index=%d", availableBytes, index)
+			}
+		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
@@ -21,25 +20,6 @@ func TestKnownBugDeletionFreesNothingWithoutSpaceForACheckpoint(t *testing.T) {
 		}
 		s.deleteWrites()
 		s.waitForCompactions()
-	})
-}
-
-// The other two voters are a quorum with space. See journal/bug-full-disks-stop-every-voter.md.
-func TestKnownBugVoterThatFillsItsDiskFirstExits(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "no space left on device", func(t *testing.T) {
-		const availableBytes, valueBytes = 1 << 20, 16 << 10
-		s := startSiteOnVolumes(t, 100<<20)
-		s.nodes[2].setAvailableBytes(availableBytes)
-		leader := s.findLeader(0)
-		for index := 0; index < 4*availableBytes/valueBytes && s.getSpaceLevel() < protocol.SpaceRefusesGrants; index++ {
-			leader.runOnLoop(leader.manager, func() {
-				leader.manager.findReplica(0).leadership.PutRecord(fmt.Sprint("grant-", index), make([]byte, valueBytes))
-			})
-			if s.runFor(tickInterval); s.nodes[2].measureAvailableBytes() == 0 {
-				s.nodes[2].fs.SetFaults(disk.Faults{SizeBytes: 1, DiskFull: true}) // SizeBytes alone fails no write.
-			}
-		}
 	})
 }
 

@@ -14,6 +14,7 @@ const (
 	segmentNameFormat    = "wal-%016x.log"
 	temporarySegmentName = "wal" + storage.TemporarySuffix
 	initialSegmentSize   = 64 << 10
+	minSegmentSize       = 4 * disk.BlockSize
 	// firstFrameOffset leaves the file header a block that no flush writes.
 	firstFrameOffset = disk.BlockSize
 	// maxSpareSegmentCount bounds the disk space kept for recycling.
@@ -155,7 +156,7 @@ func (w *WAL) getFillTarget() int64 {
 
 // getNextSegmentSize follows the bytes written, which keeps an idle node small.
 func (w *WAL) getNextSegmentSize() int64 {
-	return cmp.Or(w.filling.size, min(w.segmentSize, max(initialSegmentSize, w.writtenSize)))
+	return cmp.Or(w.filling.size, min(w.segmentSize, cmp.Or(w.allocationLimit, w.segmentSize), max(initialSegmentSize, w.writtenSize)))
 }
 
 func (w *WAL) startFill(next *segment) {

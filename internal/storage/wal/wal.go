@@ -47,6 +47,8 @@ type WAL struct {
 	removalLimit   uint64
 	isMaintaining  bool
 	isSpaceLow     bool
+	// allocationLimit bounds the size of a new segment, unless it is 0.
+	allocationLimit int64
 
 	filling          segmentFill
 	requestedSegment uint64 // the one that PrepareRotation is waiting for, or 0
@@ -197,6 +199,11 @@ func (w *WAL) SetLowSpace(isLow bool) {
 		w.isSpaceLow = isLow
 		w.maintainSegments()
 	}
+}
+
+// LimitAllocation bounds the size of the segments that the log allocates from now on.
+func (w *WAL) LimitAllocation(sizeBytes int64) {
+	w.allocationLimit = max(minSegmentSize, sizeBytes/disk.BlockSize*disk.BlockSize)
 }
 
 // getRemovalLimit keeps the segment of the last durable frame, to anchor the sequence numbers.
