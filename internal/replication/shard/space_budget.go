@@ -16,7 +16,7 @@ import (
 // The voters of a shard store the same bytes, so their disks fill together, and a failed write stops a node. A shard therefore
 // refuses new ids while the rest of the disk still suffices to complete its grants and to delete pools: docs/storage.md#low-disk-space.
 const (
-	// The reserve is at most 1/reserveDivisor of the disk, so that a small volume stays usable.
+	// Unless the holds need more, the reserve is at most 1/reserveDivisor of the disk, so that a small volume stays usable.
 	reserveDivisor = 10
 	// maxReserveFactor times Tuning.CheckpointBytes is what a compaction needs for its largest file.
 	maxReserveFactor = 6
@@ -133,14 +133,18 @@ func (m *ReplicaManager) updateSpaceBudget(sizeBytes, availableBytes int64) {
 		rowNeedBytes += r.checkpointer.currentRowBytes + max(0, r.checkpointer.currentRowBytes-int64(r.checkpointer.rowBytes))
 	}
 	checkpointBytes := int64(m.config.Tuning.CheckpointBytes)
-	grantReserve := max(m.getMinReserve(), min(sizeBytes/reserveDivisor, maxReserveFactor*checkpointBytes+rowNeedBytes))
+	minReserve := m.getMinReserve()
+	baseReserve := min(sizeBytes/reserveDivisor, maxReserveFactor*checkpointBytes+rowNeedBytes)
 	// A completed hold frees its row only at the next checkpoint, so the writes between two need a second minimum.
-	rowReserve := max(grantReserve, m.getMinReserve()+rowNeedBytes+min(rowNeedBytes, m.getMinReserve()))
+	marginBytes := min(rowNeedBytes, minReserve)
+	completionReserve := minReserve + rowNeedBytes + marginBytes
+	rowReserve := max(baseReserve, completionReserve+marginBytes/2)
+	grantReserve := max(baseReserve, completionReserve)
 	level := protocol.SpaceSufficient
 	switch {
-	case availableBytes < m.getMinReserve()*5/8:
+	case availableBytes < minReserve*5/8:
 		level = protocol.SpaceRefusesCompletions
-	case availableBytes < grantReserve*3/4:
+	case availableBytes < max(baseReserve*3/4, completionReserve-minReserve/4):
 		level = protocol.SpaceRefusesIDs
 	case availableBytes < grantReserve:
 		level = protocol.SpaceRefusesGrants

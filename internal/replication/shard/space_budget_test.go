@@ -389,3 +389,27 @@ func TestRewrittenRowsDoNotExhaustTheReserve(t *testing.T) {
 		})
 	}
 }
+
+func TestGrantsLeaveTheSpaceOfHolds(t *testing.T) {
+	const sizeBytes, rowBytes = 12 << 20, 16 << 10
+	s := startSiteOnVolumes(t, sizeBytes)
+	holdCount := 0
+	for ; s.getSpaceLevel() == protocol.SpaceSufficient; holdCount++ {
+		s.writeToFirstShard(func(l *Leadership) {
+			l.PutRow(fmt.Sprint("hold-", holdCount), make([]byte, rowBytes))
+			l.PutRecord(fmt.Sprint("hold-", holdCount), make([]byte, 2*rowBytes))
+		})
+	}
+	for index := 0; s.getSpaceLevel() < protocol.SpaceRefusesIDs; index++ {
+		s.writeToFirstShard(func(l *Leadership) { l.PutRecord(fmt.Sprint("grant-", index), make([]byte, rowBytes)) })
+	}
+	for index := range holdCount {
+		if s.getSpaceLevel() >= protocol.SpaceRefusesCompletions {
+			t.Fatalf("the shard refuses completions after confirmCount=%d of holdCount=%d", index, holdCount)
+		}
+		s.writeToFirstShard(func(l *Leadership) {
+			l.DeleteRow(fmt.Sprint("hold-", index))
+			l.PutRecord(fmt.Sprint("hold-", index), make([]byte, 2*rowBytes))
+		})
+	}
+}
