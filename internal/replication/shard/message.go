@@ -181,6 +181,8 @@ type chunk struct {
 	IsMismatch bool
 	// IsUrgent means that the shard commits nothing until the requester has caught up.
 	IsUrgent bool
+	// DiskBytes and RowBytes are the sizes of the leader's record files and rows. They are 0 from an earlier build.
+	DiskBytes, RowBytes int64
 }
 
 // decodeEnvelopes visits the envelopes of message up to the first malformed one.

@@ -146,8 +146,8 @@ func (z *bootstrapMessage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chunk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.ImageIndex)
 	o = msgp.AppendInt64(o, z.Offset)
 	o = msgp.AppendInt64(o, z.TotalSize)
@@ -158,6 +158,8 @@ func (z *chunk) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsMismatch)
 	o = msgp.AppendBool(o, z.IsUrgent)
+	o = msgp.AppendInt64(o, z.DiskBytes)
+	o = msgp.AppendInt64(o, z.RowBytes)
 	return
 }
 
@@ -218,6 +220,22 @@ func (z *chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DiskBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RowBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -232,7 +250,7 @@ func (z *chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chunk) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + z.Data.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + z.Data.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

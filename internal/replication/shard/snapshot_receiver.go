@@ -27,6 +27,8 @@ const (
 	// maxUnsyncedChunks bounds the fetched records that are not yet durable, so that the sync before
 	// the install is short and does not delay the WAL. An urgent transfer has no such bound.
 	maxUnsyncedChunks = 8
+	// spaceRetryInterval follows a chunk that was dropped for lack of disk space.
+	spaceRetryInterval = time.Second
 )
 
 // download is a follower's snapshot transfer. The follower pulls one chunk at a time, and pauses between
@@ -48,6 +50,9 @@ type download struct {
 	isChunkSmall bool
 	sizeShift    int8
 	isUrgent     bool // According to the last chunk.
+	// reservedBytes is the disk space that the rest of the transfer takes, or 0 while isWaitingForSpace.
+	reservedBytes     int64
+	isWaitingForSpace bool
 
 	isNearEnd  bool
 	imageIndex uint64
@@ -80,7 +85,7 @@ func (r *replica) advanceDownload() {
 	d, records := r.download, r.state.records
 	isComplete := d.image != nil && records.GetLength() >= d.image.state.recordLength
 	switch {
-	case isComplete && !d.isInstalling && !r.checkpointer.isWriting:
+	case isComplete && !d.isInstalling && !r.checkpointer.isWriting && estimateRowBytes(d.image.state.rows) <= r.manager.getWritableBytes():
 		r.manager.setError(r.manager.wrapShardError(r.shard, r.installImage()))
 	case r.manager.clock < d.nextRequestAt:
 	case isComplete || d.isDecoding:
@@ -141,6 +146,10 @@ func (r *replica) receiveRecordChunk(received *chunk) error {
 		return nil
 	}
 	if len(received.Data) == 0 && d.isNearEnd {
+		return nil
+	}
+	if !r.reserveDownloadSpace(received) {
+		d.nextRequestAt, d.sizeShift = r.manager.clock+spaceRetryInterval, maxSizeShift
 		return nil
 	}
 	if err := records.AppendRaw(received.Data); errors.Is(err, recordlog.ErrChunkMismatch) {

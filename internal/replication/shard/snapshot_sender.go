@@ -109,6 +109,7 @@ func (s *supervisor) canAcknowledge(id group.MemberID) bool {
 func (s *supervisor) readRecordChunk(request *chunkRequest, chunkBytes int, sendChunk func(*chunk)) {
 	r := s.replica
 	response := &chunk{Offset: request.Offset, TotalSize: r.state.records.GetLength()}
+	response.DiskBytes, response.RowBytes = r.state.records.MeasureUsage().DiskBytes, r.checkpointer.currentRowBytes
 	if request.Offset > response.TotalSize {
 		sendChunk(response)
 		return

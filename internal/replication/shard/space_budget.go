@@ -42,6 +42,8 @@ type spaceBudget struct {
 	isMeasuring bool
 	// startedOffset and measuredOffset are getWriteOffset at the start of the last measurement, and of the last finished one.
 	startedOffset, measuredOffset int64
+	// downloadedBytes counts the record chunks of snapshots.
+	downloadedBytes int64
 	// temporaryBytes is the size of the checkpoints that are being written. The budget already includes it.
 	temporaryBytes atomic.Int64
 	// pendingBytes is their expected final size.
@@ -66,9 +68,13 @@ func (m *ReplicaManager) loadSpaceBudget() {
 func (m *ReplicaManager) measureRows() {
 	for _, r := range m.replicas {
 		if rows := r.state.rows; rows.Table != nil {
-			r.checkpointer.currentRowBytes = rows.CountBytes() + rowOverheadBytes*int64(rows.CountRows())
+			r.checkpointer.currentRowBytes = estimateRowBytes(rows)
 		}
 	}
+}
+
+func estimateRowBytes(rows rowTable) int64 {
+	return rows.CountBytes() + rowOverheadBytes*int64(rows.CountRows())
 }
 
 // advanceSpaceBudget measures off the event loop, which a frozen disk must not block.
@@ -95,9 +101,9 @@ func (m *ReplicaManager) advanceSpaceBudget(isTick bool) {
 	})
 }
 
-// getWriteOffset counts the bytes of the WAL's records, and a block of padding for each flush.
+// getWriteOffset counts the bytes of snapshots and of the WAL's records, and a block of padding for each flush.
 func (m *ReplicaManager) getWriteOffset() int64 {
-	return int64(m.log.appendedOffset) + int64(m.log.syncCount)*disk.BlockSize
+	return m.space.downloadedBytes + int64(m.log.appendedOffset) + int64(m.log.syncCount)*disk.BlockSize
 }
 
 // getWritableBytes returns what replication may still write. The rest of the disk is for elections and a restart.
@@ -112,6 +118,38 @@ func (m *ReplicaManager) getWritableBytes() int64 {
 // peers. Each entry is written twice: to the WAL and to a record log.
 func (m *ReplicaManager) hasSpaceForEntries(dataBytes int) bool {
 	return m.getWritableBytes() >= 2*int64(dataBytes) && !m.isLogPausedForCheckpoint()
+}
+
+// reserveDownloadSpace reports whether the rest of a snapshot fits beside the node's other downloads. A part of one would only take
+// the space of the other replicas. A learner must also leave them the reserve: its shard serves without it, and its leader
+// tries another node after Tuning.ReplacementTimeout.
+func (r *replica) reserveDownloadSpace(received *chunk) bool {
+	m, d, chunkBytes := r.manager, r.download, int64(len(received.Data))
+	if !m.space.isEnabled {
+		return true
+	}
+	// A compaction keeps the offsets, so the files can be much smaller than TotalSize.
+	recordBytes := min(received.TotalSize-received.Offset, received.DiskBytes-r.state.records.MeasureUsage().DiskBytes)
+	requiredBytes, usableBytes := max(chunkBytes, recordBytes)+received.RowBytes, m.getWritableBytes()
+	if !received.IsUrgent && !r.recovery.Newest.HasVoter(r.id) {
+		requiredBytes += received.RowBytes // The reserve grows with the rows.
+		usableBytes = min(usableBytes, m.space.headroomBytes)
+	}
+	for _, other := range m.replicas {
+		if other != r && other.download != nil {
+			usableBytes -= other.download.reservedBytes
+		}
+	}
+	if requiredBytes > usableBytes {
+		if !d.isWaitingForSpace {
+			r.logger.Warn("snapshot waits for disk space", "required_bytes", requiredBytes, "usable_bytes", usableBytes)
+		}
+		d.reservedBytes, d.isWaitingForSpace = 0, true
+		return false
+	}
+	d.reservedBytes, d.isWaitingForSpace = requiredBytes-chunkBytes, false
+	m.space.downloadedBytes += chunkBytes
+	return true
 }
 
 // getLowSpaceCheckpointBytes returns the size of the WAL at which a node without headroom checkpoints.

@@ -18,7 +18,11 @@ import (
 
 // startSiteOnVolumes returns an idle site whose disks report sizeBytes.
 func startSiteOnVolumes(t *testing.T, sizeBytes uint64) *testSite {
-	s := newTestSite(t, 1, newTestCluster(3, 0, 3))
+	return startClusterOnVolumes(t, newTestCluster(3, 0, 3), sizeBytes)
+}
+
+func startClusterOnVolumes(t *testing.T, cluster *topology.Cluster, sizeBytes uint64) *testSite {
+	s := newTestSite(t, 1, cluster)
 	s.tuning.CheckpointBytes, s.tuning.RecordSegmentBytes, s.tuning.LogCacheBytes = 1<<20, 1<<20, 1<<20
 	for _, node := range s.nodes {
 		node.fs.SetFaults(disk.Faults{SizeBytes: sizeBytes})
@@ -411,5 +415,75 @@ func TestGrantsLeaveTheSpaceOfHolds(t *testing.T) {
 			l.DeleteRow(fmt.Sprint("hold-", index))
 			l.PutRecord(fmt.Sprint("hold-", index), make([]byte, 2*rowBytes))
 		})
+	}
+}
+
+// fillEachShard writes records of about totalBytes to each shard.
+func (s *testSite) fillEachShard(totalBytes int) {
+	const valueBytes = 32 << 10
+	for index := range totalBytes / valueBytes {
+		for _, node := range s.nodes {
+			node.runOnLoop(node.manager, func() {
+				for _, l := range node.manager.GetLeaderships() {
+					l.PutRecord(fmt.Sprint("grant-", index), make([]byte, valueBytes))
+				}
+			})
+		}
+		s.runFor(10 * time.Millisecond)
+	}
+	s.runFor(time.Second)
+}
+
+func (s *testSite) countVotingReplicas(node *testNode) (count int) {
+	for _, r := range node.manager.replicas {
+		if r.state.membership.HasVoter(r.id) && r.state.recordLength > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func TestLearnersFetchOnlyTheReplicasThatFit(t *testing.T) {
+	const shardBytes, reserveBytes = 2 << 20, 512 << 10
+	for fittingCount := range 3 {
+		s := startClusterOnVolumes(t, newTestCluster(3, 1, 3), 100<<20)
+		s.fillEachShard(shardBytes)
+		spare := s.nodes[3]
+		spare.setAvailableBytes(uint64(reserveBytes + fittingCount*shardBytes + shardBytes/2))
+		s.nodes[2].crash()
+		for end := s.now + s.nodes[0].manager.config.Tuning.ReplacementTimeout + 10*time.Second; s.now < end; s.runFor(tickInterval) {
+			if level := spare.manager.space.level; level != protocol.SpaceSufficient {
+				t.Fatalf("fittingCount=%d: the spare has level=%d", fittingCount, level)
+			}
+		}
+		if count := s.countVotingReplicas(spare); count != fittingCount {
+			t.Errorf("the spare votes in count=%d shards, expected %d", count, fittingCount)
+		}
+		spare.setAvailableBytes(50 << 20)
+		s.waitUntil(10*time.Second, "the spare votes in every shard", func() bool { return s.countVotingReplicas(spare) == 3 })
+	}
+}
+
+func TestVoterWaitsForTheSpaceOfItsSnapshot(t *testing.T) {
+	for _, hasRows := range []bool{false, true} {
+		s := startSiteOnVolumes(t, 100<<20)
+		node := s.nodes[2]
+		if hasRows {
+			s.putLargeRows(2 << 20)
+		} else {
+			s.fillEachShard(2 << 20)
+		}
+		emptyFS := disk.NewMemoryFS()
+		emptyFS.SetFaults(disk.Faults{SizeBytes: 1 << 20})
+		node.restartWith(emptyFS)
+		for range 50 {
+			s.runFor(tickInterval)
+			s.requireFreeSpace()
+		}
+		node.setAvailableBytes(50 << 20)
+		s.writeInterval = 10 * time.Millisecond
+		if s.requireSteadyState(15 * time.Second); node.manager.GetCounters().SnapshotsInstalled == 0 {
+			t.Errorf("hasRows=%t: the voter needed no snapshot", hasRows)
+		}
 	}
 }
