@@ -44,6 +44,8 @@ type Shard struct {
 	Term uint64 `json:"term"`
 	// LeaderMissing is set if the responding node finds no leader now. Leader is then the last known one.
 	LeaderMissing bool `json:"leader_missing"`
+	// LowSpace is set if the shard is in the responding node's site, and refuses new holds for lack of disk space.
+	LowSpace bool `json:"low_space,omitzero"`
 	// MapVersion is the version of the cluster map that added the shard, or 0 for an initial one.
 	MapVersion uint32 `json:"map_version,omitzero"`
 	// Incarnation is the number of the last recovery of the shard, or 0.

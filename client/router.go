@@ -77,6 +77,8 @@ type shardRoute struct {
 	retries, completionRetries *retryQueue
 	// isUnreachable is set while the shard's latest result says so.
 	isUnreachable, isProbing atomic.Bool
+	// isSpaceLow is from the last layout. Only a node of the shard's site reports it.
+	isSpaceLow atomic.Bool
 }
 
 func (shard *shardRoute) setLeader(leader *nodeRoute) {
@@ -148,6 +150,7 @@ func (router *router) updateNodes(cluster Cluster) error {
 			if previous.nodesByName == nil && siteIndex == router.siteIndex { // Later, the client's own results are better evidence than one node's view.
 				shard.isUnreachable.Store(status.LeaderMissing)
 			}
+			shard.isSpaceLow.Store(status.LowSpace)
 			shard.term = max(shard.term, term)
 			shard.setLeader(table.nodesByName[name])
 		}

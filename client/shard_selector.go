@@ -138,7 +138,7 @@ func (selector *shardSelector) selectBroker(pool string) *shardRoute {
 func (selector *shardSelector) estimateLatency(shard *shardRoute, now time.Duration) time.Duration {
 	latency := shard.latency.estimateLatency(now)
 	switch link := selector.router.findLeaderLink(shard); {
-	case !selector.checkReachable(shard):
+	case !selector.checkReachable(shard), shard.isSpaceLow.Load():
 		return latency + affinity.UnreachableLatency
 	case link == nil:
 		return latency
@@ -204,7 +204,7 @@ func (router *router) checkLinkToShard(shard *shardRoute) bool {
 	return !hasFailedLink
 }
 
-// updateSubset replaces a shard that is unreachable, but not one that is only slow. Behind a
+// updateSubset replaces a shard that is unreachable or lacks disk space, but not one that is only slow. Behind a
 // load balancer it takes the shards that the connected nodes lead.
 func (selector *shardSelector) updateSubset(size, width int) {
 	order, subset := selector.getOrder(), make([]*shardRoute, 0, size)
@@ -216,7 +216,7 @@ func (selector *shardSelector) updateSubset(size, width int) {
 		for _, ranked := range order {
 			shard := ranked.route
 			if link := selector.router.findLeaderLink(shard); ranked.rank < width == isWithinWidth && link != nil && len(subset) < size && failureCount < affinity.MaxCandidateCount {
-				if link.ensureDialled(); selector.checkReachable(shard) {
+				if link.ensureDialled(); selector.checkReachable(shard) && !shard.isSpaceLow.Load() {
 					subset, failureCount = append(subset, shard), 0
 				} else {
 					failureCount++

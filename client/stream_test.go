@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"runtime"
 	"strings"
 	"sync"
@@ -13,6 +15,8 @@ import (
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/server/httpapi"
+	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
 func TestNewIDsAvoidASlowShard(t *testing.T) {
@@ -33,6 +37,31 @@ func TestNewIDsAvoidASlowShard(t *testing.T) {
 		}
 		if count := slowCount.Load(); count > callCount/15 {
 			t.Errorf("shard=%d got slowCount=%d of callCount=%d", slowIndex, count, callCount)
+		}
+	}
+}
+
+func TestNewIDsAvoidAShardWithoutDiskSpace(t *testing.T) {
+	for lowIndex := range 3 {
+		fixture, lowShard := &fixture{cluster: apitest.NewCluster(3, "fra")}, topology.MakeShardID(0, lowIndex)
+		var servers []func()
+		for _, id := range fixture.cluster.ListNodes() {
+			listener := apitest.Listen(t, fixture.cluster.GetNode(id))
+			backend := &apitest.Backend{Cluster: fixture.cluster, Node: id, Respond: apitest.RespondWithSuccess, LowSpaceShards: []topology.ShardID{lowShard}}
+			servers = append(servers, func() {
+				apitest.Serve(t, httpapi.NewServer(httpapi.Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)}), listener)
+			})
+		}
+		for _, serve := range servers { // Each server reads the addresses of all nodes.
+			serve()
+		}
+		connected := fixture.connectClient(t, "", 0)
+		for index := range 100 {
+			for _, id := range []string{connected.NewID(), connected.NewIDForPool(fmt.Sprint("show-", index))} {
+				if home, _ := fixture.cluster.GetHomeShard(id); home == lowShard {
+					t.Fatalf("id=%s names the shard without space", id)
+				}
+			}
 		}
 	}
 }

@@ -73,6 +73,8 @@ type Engine struct {
 	versionGate    *versionGate
 	shardClocks    map[topology.ShardID]ledger.ShardClock
 	retirements    retirementTracker
+	// lowSpaceDeadlines holds the time at which each shard's last notice with IsSpaceLow expires.
+	lowSpaceDeadlines map[topology.ShardID]time.Duration
 	// servingCluster is the part of config.Cluster up to servingMapVersion, with this node's site in any case.
 	servingMapVersion uint32
 	servingCluster    *topology.Cluster
@@ -86,8 +88,9 @@ type leader struct {
 	leadership  *shard.Leadership
 	isAnnounced bool
 	// copySender is nil until the shard serves, and in a cluster of one site.
-	copySender  *offsite.Sender
-	remoteCalls remoteCalls
+	copySender        *offsite.Sender
+	remoteCalls       remoteCalls
+	nextSpaceNoticeAt time.Duration
 }
 
 // New opens a node's state.
@@ -95,6 +98,7 @@ func New(config Config) (*Engine, error) {
 	engine := &Engine{config: config, budget: newPacketBudget(len(config.Cluster.Sites)), servingShards: map[int]servingShard{}}
 	engine.replicaLookups = map[topology.ShardID]replicaLookup{}
 	engine.shardClocks = map[topology.ShardID]ledger.ShardClock{}
+	engine.lowSpaceDeadlines = map[topology.ShardID]time.Duration{}
 	engine.directory = newDirectory(engine)
 	engine.router = newRouter(engine)
 	engine.retirements.outdatedPeers = map[topology.NodeID]time.Duration{}
@@ -154,6 +158,7 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 		engine.directory.handleNotice(notice)
 		engine.queryLikelyReplica(notice)
 		engine.recordServingShard(notice)
+		engine.recordLowSpace(notice)
 	}
 	for _, shard := range packet.LeaderQueries {
 		engine.directory.sendNotice(from, shard)
@@ -259,6 +264,7 @@ func (engine *Engine) advanceLeaders() error {
 			engine.raiseServingMapVersion(engine.config.Cluster.GetShardMapVersion(leader.leadership.GetShard()))
 			engine.directory.announceLeadership(leader.leadership.GetShard())
 		}
+		engine.announceLowSpace(leader)
 		engine.advanceCopySender(leader)
 		engine.releaseRemoteResponses(leader)
 	}

@@ -17,6 +17,8 @@ const (
 	// A follower is the first to learn of a failover, and already exchanges packets with the leader.
 	rankLocalFollower
 	rankRemote
+	// A shard with little disk space refuses new holds, and perhaps every new id.
+	rankLowSpace
 	rankSuspected
 )
 
@@ -32,10 +34,14 @@ func (engine *Engine) SelectShards(pool string, count int) []topology.ShardID {
 			(engine.rankShard(shard, replicas) != rankLocalLeader || engine.findLeader(shard).GetFreeUnits(pool) < minLocalUnits)
 	})
 	estimateLatency := func(shard topology.ShardID, _ bool) time.Duration {
-		if engine.rankShard(shard, replicas) == rankSuspected {
+		switch engine.rankShard(shard, replicas) {
+		case rankSuspected:
+			return 3 * affinity.UnreachableLatency // SelectBroker prefers a fallback only if it is twice as fast.
+		case rankLowSpace:
 			return affinity.UnreachableLatency
+		default:
+			return 0
 		}
-		return 0
 	}
 	shards := make([]topology.ShardID, count)
 	for index := range shards {
@@ -72,6 +78,14 @@ func (engine *Engine) listFastShards(replicas []protocol.ReplicaStatus) (shards 
 }
 
 func (engine *Engine) rankShard(shard topology.ShardID, replicas []protocol.ReplicaStatus) shardRank {
+	rank := engine.rankByLatency(shard, replicas)
+	if engine.isSpaceLow(shard) {
+		return max(rank, rankLowSpace)
+	}
+	return rank
+}
+
+func (engine *Engine) rankByLatency(shard topology.ShardID, replicas []protocol.ReplicaStatus) shardRank {
 	route := engine.directory.routes[shard]
 	isUnresponsive := route != nil && route.probeCount > 0
 	index := slices.IndexFunc(replicas, func(replica protocol.ReplicaStatus) bool { return replica.Shard == shard })

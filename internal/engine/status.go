@@ -26,7 +26,7 @@ func (engine *Engine) GetStatus() protocol.NodeStatus {
 			isLeaderMissing = !hasLeader
 		}
 		_, term := protocol.SplitTerm(notice.Term)
-		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: notice.Node, Term: term, IsLeaderMissing: isLeaderMissing})
+		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: notice.Node, Term: term, IsLeaderMissing: isLeaderMissing, IsSpaceLow: engine.isSpaceLow(shard)})
 	}
 	return status
 }

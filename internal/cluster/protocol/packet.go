@@ -95,6 +95,8 @@ type LeaderNotice struct {
 	IsHalted bool
 	// OutputDelay is as in Envelope.
 	OutputDelay time.Duration
+	// IsSpaceLow is set in the notices that a leader repeats to its site while it refuses new holds for lack of storage.
+	IsSpaceLow bool
 }
 
 // Envelope batches the messages from one shard's leader to another's, across pools.

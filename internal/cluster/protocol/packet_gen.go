@@ -1380,14 +1380,15 @@ func (z HandoffKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaderNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendBool(o, z.IsServing)
 	o = msgp.AppendBool(o, z.IsHalted)
 	o = msgp.AppendDuration(o, z.OutputDelay)
+	o = msgp.AppendBool(o, z.IsSpaceLow)
 	return
 }
 
@@ -1456,6 +1457,14 @@ func (z *LeaderNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSpaceLow, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSpaceLow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1470,7 +1479,7 @@ func (z *LeaderNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaderNotice) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

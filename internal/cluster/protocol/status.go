@@ -46,6 +46,8 @@ type ShardStatus struct {
 	Term uint64
 	// IsLeaderMissing is set if the local replica knows no leader, or if the shard ignores probes.
 	IsLeaderMissing bool
+	// IsSpaceLow is set if a shard of this node's site refuses new holds for lack of storage.
+	IsSpaceLow bool
 }
 
 // LinkStatus describes the path to one peer.

@@ -81,7 +81,8 @@ func (server *Server) makeClusterDocument(cluster *topology.Cluster, status *pro
 		document.Shards = append(document.Shards, api.Shard{
 			Name: cluster.FormatShard(shard.Shard), Site: cluster.Sites[shard.Shard.GetSiteIndex()].Name,
 			Index: shard.Shard.GetIndex(), Leader: cluster.FormatNode(shard.Leader), Term: shard.Term,
-			LeaderMissing: shard.IsLeaderMissing, MapVersion: cluster.GetShardMapVersion(shard.Shard), Incarnation: cluster.GetRecoveryNumber(shard.Shard),
+			LeaderMissing: shard.IsLeaderMissing, LowSpace: shard.IsSpaceLow,
+			MapVersion: cluster.GetShardMapVersion(shard.Shard), Incarnation: cluster.GetRecoveryNumber(shard.Shard),
 		})
 	}
 	for _, link := range status.Links {

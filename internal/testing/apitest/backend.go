@@ -33,6 +33,8 @@ type Backend struct {
 	StallNotices chan topology.NodeID
 	// ServingMapVersion can exceed the version of Cluster.
 	ServingMapVersion atomic.Uint32
+	// LowSpaceShards are reported as having too little disk space.
+	LowSpaceShards []topology.ShardID
 }
 
 // RespondWithSuccess responds as a cluster would whose every shard has 10 units of each pool, 4 of them allocated.
@@ -222,7 +224,7 @@ func (backend *Backend) GetStatus() protocol.NodeStatus {
 	status.ServingMapVersion, status.ConfiguredMapVersion = backend.ServingMapVersion.Load(), backend.Cluster.GetMapVersion()
 	status.KnownMapVersion = status.ServingMapVersion
 	for _, shard := range backend.Cluster.ListShards() {
-		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: shard.GetPreferredNode(), Term: 1})
+		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: shard.GetPreferredNode(), Term: 1, IsSpaceLow: slices.Contains(backend.LowSpaceShards, shard)})
 	}
 	return status
 }

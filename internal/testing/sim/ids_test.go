@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/shard"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 func TestNamedShardDecidesItsIDs(t *testing.T) {
@@ -107,5 +110,39 @@ func TestFastShardsFollowLeadership(t *testing.T) {
 	scenario.Partition([]topology.NodeID{1})
 	scenario.submitOnce(1, makeGrant(scenario.MakeShardID(4), 1))
 	scenario.require(!slices.Contains(listFastShards(1), 4), "shards=%v include an unreachable one", listFastShards(1))
+	scenario.finish()
+}
+
+func TestNewIDsAvoidShardsWithoutDiskSpace(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{6}, Tuning: shard.Tuning{CheckpointBytes: 32 << 20}}, 100)
+	lowNodes := []topology.NodeID{0, 1}
+	for _, id := range lowNodes {
+		scenario.Kill(id)
+		scenario.nodes[id].fs.SetFaults(disk.Faults{SizeBytes: 14 << 20})
+		scenario.Start(id)
+		scenario.WaitUntilReady()
+	}
+	listSelections := func() (selected []topology.ShardID) {
+		scenario.RunFor(5 * time.Second)
+		for _, node := range scenario.ListSiteNodes(0) {
+			selected = append(selected, scenario.listSelectedShards(node, "")...)
+			for index := range 30 {
+				selected = append(selected, scenario.listSelectedShards(node, fmt.Sprint("pool-", index))...)
+			}
+		}
+		return slices.Compact(slices.Sorted(slices.Values(selected)))
+	}
+	selected := listSelections()
+	for _, home := range scenario.GetCluster().ListShards() {
+		code := scenario.submitOnce(2, makeGrant(scenario.MakeShardID(home), 1)).Response.Code
+		scenario.require(slices.Contains(selected, home) == (code == protocol.CodeOK), "shard=%d has code=%v, and selected=%v", home, code, selected)
+	}
+	scenario.require(len(selected) == 4, "selected=%v, expected four shards", selected)
+	for _, id := range lowNodes {
+		scenario.nodes[id].fs.SetFaults(disk.Faults{SizeBytes: 1 << 30})
+	}
+	selected = listSelections()
+	scenario.require(len(selected) == 6, "selected=%v after the disks have grown, expected every shard", selected)
 	scenario.finish()
 }
