@@ -14,3 +14,6 @@ An atomic file removes its temporary file after `ENOSPC`.
 **Cost.** The deleted pool's space stays in use until the checkpoint fits, which may need a larger disk.
 
 **Test.** `TestDeletionWaitsForTheSpaceOfItsCheckpoint`, `TestENOSPCAtEachWriteOfACheckpointStopsNoNode`, `TestSweepsAndExpiriesWaitForSpace`.
+
+**Still open.** Without room for a checkpoint, a deletion frees nothing (`TestKnownBugDeletionFreesNothingWithoutSpaceForACheckpoint`). Client calls now always [leave that room](bug-grants-use-reserve-of-holds.md),
+but other programs' files can take it. A compaction without a checkpoint was not attempted: a restart from the previous one could need the dropped records.
