@@ -334,9 +334,10 @@ func (s *testSite) requireFreeSpace() {
 	}
 }
 
-// writeIgnoringSpaceLevel calls write on the first shard's leader every 2 ms, if it can propose, and returns the number of calls.
-func (s *testSite) writeIgnoringSpaceLevel(duration time.Duration, write func(l *Leadership, index int)) (writeCount int) {
+// writeIgnoringSpaceLevel calls write on the first shard's leader every 2 ms, if it can propose.
+func (s *testSite) writeIgnoringSpaceLevel(duration time.Duration, write func(l *Leadership, index int)) {
 	s.t.Helper()
+	writeCount := 0
 	for end := s.now + duration; s.now < end; s.requireFreeSpace() {
 		if leader := s.findLeader(0); leader != nil {
 			leader.runOnLoop(leader.manager, func() {
@@ -348,7 +349,6 @@ func (s *testSite) writeIgnoringSpaceLevel(duration time.Duration, write func(l 
 		}
 		s.runFor(2 * time.Millisecond)
 	}
-	return writeCount
 }
 
 func TestFullVotersWaitForSpace(t *testing.T) {
