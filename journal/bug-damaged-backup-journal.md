@@ -13,6 +13,9 @@ from before the checkpoint. A frame is therefore recognized by its sizes, by its
 A truncation between two frames, or random bytes over a frame's start, can equal the files of an intact backup, so no reader can detect them. They lose nothing silently, because
 [`KNOWN UNTIL` is unknown](bug-known-until-after-lost-writes.md) for every such backup, and the settlement takes all calls.
 
+**Review.** A second model reviewed this with real backups of `121a5fa5`. Intact ones restored without consent, also after their journal had wrapped, and none of 88,275 blocks inside frames looked like a frame's start.
+It found that a failed pass hid the damage: its checkpoint covered the intact frames, so the replay ended before the first of them, and a restore dropped 544 of 4,920 grants without consent. The check now skips leading frames that end at the log's length.
+
 **Cost.** A pass that adds records takes a checkpoint's flushes instead of one. An earlier release's backup whose machine lost power during a write needs consent.
 
 **Tests.** `TestNoDamagedFileSilentlyShortensABackup`, `TestBackupReportsDamageBeforeTheLastFrameOfItsJournal`, `TestBackupReportsDamageToTheLastFrameOfItsJournal`,

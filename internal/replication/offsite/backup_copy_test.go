@@ -77,9 +77,15 @@ func TestBackupReportsDamageToTheLastFrameOfItsJournal(t *testing.T) {
 	requireReport := func(offset int, applyDamage func(disk.File) error) {
 		damaged := fs.Clone()
 		requireNoError(t, storage.UseFile(damaged, name, applyDamage))
-		opened, err := openTestCopy(damaged, true, &disk.QueueExecutor{})
-		if requireNoError(t, err); (opened.GetState().End.Length != length) != (opened.GetLastFrameError() != nil) {
-			t.Fatalf("offset=%d: length=%d err=%v, expected length=%d or an error", offset, opened.GetState().End.Length, opened.GetLastFrameError(), length)
+		for passCount := range 2 { // A failed pass adds no record, but its checkpoint covers the intact frames.
+			var executor disk.QueueExecutor
+			opened, err := openTestCopy(damaged, true, &executor)
+			if requireNoError(t, err); (opened.GetState().End.Length != length) != (opened.GetLastFrameError() != nil) {
+				t.Fatalf("offset=%d passCount=%d: length=%d err=%v, expected length=%d or an error", offset, passCount, opened.GetState().End.Length, opened.GetLastFrameError(), length)
+			}
+			opened.Sync(func(err error) { requireNoError(t, err) })
+			executor.Drain()
+			requireNoError(t, opened.Close())
 		}
 	}
 	lastFrameOffset := len(journal) - disk.BlockSize

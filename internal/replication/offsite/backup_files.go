@@ -29,10 +29,26 @@ func verifyJournalEnd(id protocol.CopyID, journal []byte, length int64) error {
 	return nil
 }
 
+// skipCheckpointedFrames returns what follows the leading frames of journal if they end at length, and otherwise journal. A
+// failed pass leaves such frames: its checkpoint covers them, and adds nothing.
+func skipCheckpointedFrames(journal []byte, length int64) []byte {
+	for remainder := journal; ; {
+		chunks, frameSize := decodeFrame(remainder)
+		if len(chunks) == 0 {
+			return journal
+		}
+		remainder = remainder[frameSize:]
+		if end, _, err := recordlog.GetChunkEnd(chunks[len(chunks)-1]); err == nil && end == length {
+			return remainder
+		}
+	}
+}
+
 // verifyLastFrame fails if remainder, which follows the replayed frames, starts with a frame that is not intact. It can
 // also start inside a frame from before the checkpoint, so a frame is recognized by its sizes, by the offset of its first
 // chunk, or as a zeroed sector.
 func verifyLastFrame(id protocol.CopyID, remainder []byte, length int64) error {
+	remainder = skipCheckpointedFrames(remainder, length)
 	if _, frameSize := decodeFrame(remainder); frameSize > 0 || len(remainder) == 0 {
 		return nil
 	}
