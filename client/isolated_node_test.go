@@ -86,6 +86,24 @@ func TestFirstIDsAvoidShardsWithoutALeader(t *testing.T) {
 	checkFirstIDs(t, connectToURLs(t, fixture.startNodeWithMissingLeaders(t, &missingCount)))
 }
 
+func TestIdleClientAvoidsShardsThatLoseTheirLeaderUntilTheyReturn(t *testing.T) {
+	t.Parallel()
+	var missingCount atomic.Int64
+	fixture := startFixture(t, noNode, func(node topology.NodeID, request protocol.Request) protocol.Response {
+		if missingCount.Load() > 0 {
+			return respondOnlyAtLastShard(node, request)
+		}
+		return respondWithSuccess(node, request)
+	})
+	connected := connectToURLs(t, fixture.startNodeWithMissingLeaders(t, &missingCount))
+	missingCount.Store(2)
+	time.Sleep(1100 * time.Millisecond)                     // The client counts as idle after a second.
+	_, _ = connected.GetGrant(makeContext(t), "@unknown:a") // This reads the layout at once.
+	checkFirstIDs(t, connected)
+	missingCount.Store(0)
+	waitUntil(t, "an id names a shard that has returned", func() bool { return !strings.HasPrefix(connected.NewID(), "@fra/2:") })
+}
+
 // The endpoint has had no call for the stopped shards. See journal/bug-first-id-names-stopped-shard.md.
 func TestKnownBugFirstIDNamesAShardThatStoppedUnnoticed(t *testing.T) {
 	t.Parallel()

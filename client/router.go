@@ -147,8 +147,15 @@ func (router *router) updateNodes(cluster Cluster) error {
 			if known := shard.leader.Load(); known != nil && term <= shard.term {
 				name = known.name
 			}
-			if previous.nodesByName == nil && siteIndex == router.siteIndex { // Later, the client's own results are better evidence than one node's view.
+			switch {
+			case siteIndex != router.siteIndex:
+			case previous.nodesByName == nil:
 				shard.isUnreachable.Store(status.LeaderMissing)
+			case shard.latency.getSampleAge(readClock()) < 1: // A recent result is better evidence than one node's view.
+			case status.LeaderMissing:
+				shard.isUnreachable.Store(true)
+			case shard.isUnreachable.Load():
+				table.selectors[siteIndex].startProbe(shard) // Otherwise the next id would avoid a shard that has returned.
 			}
 			shard.isSpaceLow.Store(status.LowSpace)
 			shard.term = max(shard.term, term)
