@@ -23,7 +23,7 @@ and would also count streams, so it was not adopted. The manual says to size the
 
 A second attempt measured each process. In 20 s the balancer used 19 to 24 s of CPU, and each node under 3 s. It interleaves all handshakes, so none ends before its caller's timeout.
 Longer health checks and connect timeouts kept the nodes up, but granted 0 to 22 of 40,000. `tune.maxaccept 1` recovered in one run of three, and in one of two with longer checks.
-`maxsslrate` was not tried: a fixed rate would also throttle a balancer with many cores. `TestKnownBugOneThreadOfHAProxyServesNoBurstOfCallers` measures one handshake, and starts
+In the test below, `maxsslrate 100` granted 49 of 444 callers and `maxsslrate 1000` none of 348. A fixed rate would also throttle a balancer with many cores. `TestKnownBugOneThreadOfHAProxyServesNoBurstOfCallers` measures one handshake, and starts
 as many callers as take 2.5 s of CPU time, since a fixed number would pass on a faster machine. It granted 6 of 398 callers, and 5 of half as many, and passed when they were spread over 5 s. It accepts that failure only if attempts timed out, and a single caller gets a grant before and after the burst.
 
 **Test.** `TestRequestsLeaveASilentNode`. Before the fix, batches reached the test's 10 s timeout behind both balancers.

@@ -9,7 +9,10 @@
 **Fix.** Commands ask a node for their ids. A new client also avoids the shards that its first layout shows without a leader, until a probe succeeds.
 In one rerun, no sale failed with the command, and 2 with a new proxy.
 
-**Limit.** A node that has neither a replica of a shard nor a call for it does not know that it has stopped, and an idle client learns nothing. `NewID` does not block, so only
+**Second fix.** Later layouts were ignored, so an idle client learnt nothing. They now count for a shard without a result in the last second, and a shard that has returned is probed.
+`TestIdleClientAvoidsShardsThatLoseTheirLeaderUntilTheyReturn` failed before. It was not run on real processes.
+
+**Limit.** A client reads the layout every 5 to 10 s, and a node that has neither a replica of a shard nor a call for it does not know that it has stopped. `NewID` does not block, so only
 constant probes of every shard by every client could close that gap. That was not tried. `TestKnownBugFirstIDNamesAShardThatStoppedUnnoticed` shows it.
 
 **Tests.** `TestCommandTakesItsIDFromANode` and `TestFirstIDsAvoidShardsWithoutALeader` fail without the fix.

@@ -19,6 +19,8 @@ once a quarter of its descriptors is in use, so every request cost a handshake.
 
 The last works, and the manual describes it. It is not the default, on paper: three nodes would have 384 slots for all pools, which 100 calls a second fill if they wait 4 s at a blocked pool.
 
+`fall 12` in place of `fall 3` passed the test below, in one run. It was not adopted: a check cannot count a timeout differently from a `503`, so a silent or unready node would get sales for 12 s instead of 3.
+
 `TestKnownBugHAProxyFailsABurstOnOpenConnections` is an expected failure. Two versions relied on the nodes' CPU being slow, with a core each and then with one for all,
 and each passed on a faster machine, which failed CI. A relay in front of each node now admits connections at a fixed rate. Unlike a node, it also spends that time on abandoned connections.
 `TestHAProxyWithAConnectionLimitServesABurst` passes the same workload with the remedy. With 3,000 callers that control failed on oversubscribed cores, so both are scaled to a quarter.
