@@ -14,3 +14,5 @@ they may hold the only record of a write. That is the rule which [rollback.pml](
 **Cost.** One to three more reports a second for each shard and added site. After two reboots a shard waits for an added site as for an original one, also if that is listed and has not started.
 
 **Test.** `TestLastAddedSiteAloneMakesAWriteRemotelyDurable`.
+
+A second model reviewed the fix on real processes. Reboots of one node at a time need no added site; a reboot of all voters waits until it starts.

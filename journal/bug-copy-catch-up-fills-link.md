@@ -13,3 +13,5 @@ The window now starts at its minimum, which was 32 KiB. The same case then had n
 **Cost.** A new session needs four more round trips to reach 256 KiB. A holder's slow sync looks like a full link, and slows its copy. The smallest windows of 100 shards still queue 1.6 MiB.
 
 **Tests.** `TestCopyCatchUpLeavesANarrowLinkUsable` and `TestFirstChunkLeavesAVeryNarrowLinkUsable`.
+
+A second model reviewed the fix by reading it, and saw its test fail without the smaller window.

@@ -15,3 +15,5 @@
 **Cost.** The shards of both sites send their whole logs to a third site once, and their remotely durable writes then need that site.
 
 **Tests.** `TestCopyLeavesASiteThatSharesItsShardsMachines` and `TestSitesOnTheSameMachinesHoldCopiesIfThereIsNoOther`.
+
+A second model reviewed the fix on real processes, beside nodes of `121a5fa5`. If the only separate site is listed and not yet started, remotely durable writes get `503` until its nodes run.

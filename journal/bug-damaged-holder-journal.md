@@ -23,3 +23,5 @@ Earlier builds ignore the file, so it has no gate.
 that no power loss counts as damage. That test looped forever if the last batch survived a power loss without its callback; it now also counts the sync of an empty update at the log's end.
 
 **Reverted once.** A long test failed with this fix, which had only shifted the timing of [another bug](bug-forced-recovery-before-first-copy.md).
+
+A second model reviewed the fix, and ran 13 seeds of kills, reboots, pauses and cuts on real processes before a site's loss: no remotely durable grant was lost, and no recovery needed consent once all nodes ran.

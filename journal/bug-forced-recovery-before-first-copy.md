@@ -15,3 +15,5 @@
 **Cost.** A forced recovery of a shard that cannot make its first copy retires it 5 s later, unless it has `--accept-loss`.
 
 **Tests.** `TestForcedRecoveryWaitsForTheFirstOffSiteCopy` and `TestForcedRecoveryNeedsConsentIfNoOffSiteCopyIsMade`.
+
+A second model reviewed the fix, and saw its test fail without the fix.

@@ -28,3 +28,5 @@ The time is now unknown for every incarnation that has no start time, which that
 
 **Tests.** `TestKnownUntilIsUnknownAfterAForcedRecovery`, `TestKnownUntilIsUnknownIfTheRecoveryNeededConsent`, `TestKnownUntilPrecedesLostWritesAlthoughAClockWasAhead`,
 `TestKnownUntilOfABackupPrecedesLostWritesAlthoughAClockWasAhead`, `TestKnownUntilOfAReplicaPrecedesLostWritesAlthoughAClockWasAhead` and `TestKnownUntilOfABackupWithoutATimeIsUnknown`.
+
+A second model reviewed the fix, and saw its tests fail without the fixes. Real restores of backups by `121a5fa5` report the time as unknown.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestOnlyANewClusterStartsAtTheHighestVersion`. Its case for an old directory, which had only an identity file, is now in `TestStoredDirectoriesOpen`, on the directories of every release.
+
+A second model reviewed the fix on real processes: an upgraded cluster stayed at version 8 after the loss of every version file, a reboot, an added site that restarted before its bootstrap, and a new disk.

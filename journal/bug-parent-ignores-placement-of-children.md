@@ -17,3 +17,5 @@ It can: an ancestor's weights count as derived while they equal what its childre
 Both need a parent's broker to learn its children's targets, which is a new message and a new policy.
 
 **Tests.** `TestImportPlacesTheParentOfPlacedPools` and `TestPlanAncestorWeights`; for the open part, `TestKnownBugCutOffSiteSellsItsPlacedChild`.
+
+A second model reviewed the fix with real imports and a cut. A child without weights that a later file adds leaves its parent's derived weights in place.

@@ -11,3 +11,5 @@
 **Cost.** None for a repeat on intact disks. Nodes of the previous release do not report their logs, so their shards stay pending.
 
 **Test.** `TestPendingRecoveryIsReplacedOnlyIfMostOfItsDisksAreLost`.
+
+A second model reviewed the fix on real processes, with one, two and three lost disks. Each recovery finished without consent.

@@ -9,3 +9,5 @@
 **Cost.** Up to 20 s more if nodes fall silent during the command. Three consecutive nodes that do so still make a shard look stopped.
 
 **Test.** `TestRecoveryRetiresNoShardWhoseLeaderPausesAfterTheSurvey`.
+
+A second model reviewed the fix by reading it, and saw its test fail without the fix.

@@ -14,3 +14,5 @@ A retired replica reports whether its log ends without a digest. The command the
 **Cost.** A second recovery, so `cluster.toml` is copied again. One appended field in the description of a retired log. An unfinished log that has no digest at all, or whose node runs the previous release, is still inherited whole.
 
 **Tests.** `TestRecoveryInheritsTheWholeBatchesOfASourceThatFailed` and `TestRecoveryNeedsConsentToGiveUpASourceThatItHasBegun`.
+
+A second model reviewed the fix on real processes: after the holder lost its disk during the inheritance, `--accept-loss` and a repeat finished, and the settlement restored all 60,000 grants.

@@ -20,3 +20,5 @@ If no registrar survives, nothing shows that the shard never served, so it is cr
 **Cost.** One appended field in a node's report. While a node of the previous release responds, a recovery retires the shard as before. A backup asks one shard per site before each pass of an added shard without records.
 
 **Tests.** `TestBackupSkipsAnAddedShardOnlyUntilItServes`, `TestRecoveryLeavesAnUncreatedShardToTheBootstrap`, `TestRecoveryRetiresAShardThatWasCreatedButNeverServed` and `TestRecoveryWaitsForNoUncreatedShardOnADeadMachine`.
+
+A second model reviewed the fix on real processes: a backup of a grown cluster of `121a5fa5` includes the added site, and a recovery beside an unstarted site finishes once its nodes run.
