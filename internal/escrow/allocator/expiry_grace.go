@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/timing"
@@ -11,7 +12,10 @@ import (
 
 // "Outages" in spec/expiry.md.
 
-// expiryGrace is the last period in which a leader postpones expiries, so that routers can deliver the confirms and extensions
+// stallGraceCost is what a stall uses of the grace periods that it interrupts, so that repeated stalls cannot postpone an expiry forever.
+const stallGraceCost = 100 * time.Millisecond
+
+// expiryGrace is a period in which a leader postpones expiries, so that routers can deliver the confirms and extensions
 // that they received during an outage.
 type expiryGrace struct {
 	startedAt time.Duration
@@ -27,17 +31,26 @@ func (leader *leader) detectStall(now time.Duration) {
 	}
 	const maxTimerDelay = 2 * retry.Resolution
 	if gap-maxTimerDelay > clockSaveInterval || shardTime+gap-maxTimerDelay > leader.ledger.GetEarliestExpiry() || now-maxTimerDelay > leader.postponedExpiries.GetEarliest() {
-		leader.grace = expiryGrace{startedAt: now, minDeadline: shardTime - maxWallClockWait}
+		leader.graces = slices.DeleteFunc(leader.graces, func(grace expiryGrace) bool { return leader.now.Monotonic-grace.startedAt >= timing.ExpiryGracePeriod })
+		for index := range leader.graces {
+			leader.graces[index].startedAt += gap - stallGraceCost
+		}
+		leader.graces = append(leader.graces, expiryGrace{startedAt: now, minDeadline: shardTime - maxWallClockWait})
 	}
 }
 
-// getRemainingGrace returns the time until the end of the grace period, and whether that applies to a hold.
+// getRemainingGrace returns the time until the end of the last grace period that applies to a hold, if one does.
 func (leader *leader) getRemainingGrace(record *ledger.Record) (remaining time.Duration, isCovered bool) {
-	grace, holdDeadline := leader.grace, time.Duration(record.GetDeadlineMillis())*time.Millisecond
-	elapsed := leader.now.Monotonic - grace.startedAt
-	// An extension hides the time of the grant.
-	mayPredateGrace := record.ExtendedUntilMillis != 0 || holdDeadline-time.Duration(record.TTLMillis)*time.Millisecond < leader.getShardTime()-elapsed
-	return timing.ExpiryGracePeriod - elapsed, mayPredateGrace && holdDeadline >= grace.minDeadline
+	holdDeadline := time.Duration(record.GetDeadlineMillis()) * time.Millisecond
+	for _, grace := range slices.Backward(leader.graces) {
+		elapsed := leader.now.Monotonic - grace.startedAt
+		// An extension hides the time of the grant.
+		mayPredateGrace := record.ExtendedUntilMillis != 0 || holdDeadline-time.Duration(record.TTLMillis)*time.Millisecond < leader.getShardTime()-elapsed
+		if mayPredateGrace && holdDeadline >= grace.minDeadline {
+			return timing.ExpiryGracePeriod - elapsed, true
+		}
+	}
+	return 0, false
 }
 
 // isLateDuringGrace reports whether a confirm or an extension would succeed only because of the grace period, which is not meant for it.

@@ -29,7 +29,7 @@ type leader struct {
 	err error
 
 	termStartedAt  time.Duration
-	grace          expiryGrace
+	graces         []expiryGrace
 	closedRefusals closedRefusals
 	// postponedExpiries holds the ids that ledger.PopDueHold has returned before they were due.
 	postponedExpiries deadline.Queue[string]
@@ -44,7 +44,7 @@ type leader struct {
 func newLeader(now Time, config Config, loaded *ledger.Ledger) *leader {
 	shard, outbox := config.Log.GetShard(), newOutbox(config, loaded)
 	created := &leader{
-		Config: config, shard: shard, now: now, ledger: loaded, outbox: outbox, termStartedAt: now.Monotonic, grace: expiryGrace{startedAt: now.Monotonic},
+		Config: config, shard: shard, now: now, ledger: loaded, outbox: outbox, termStartedAt: now.Monotonic, graces: []expiryGrace{{startedAt: now.Monotonic}},
 		tree:   &broker.Tree{Cluster: config.getServingCluster(), Shard: shard, Peers: outbox, Counters: config.Counters},
 		leases: lease.NewLeader(now.Monotonic, config.Cluster, outbox, shard, config.Log.GetTerm()),
 	}

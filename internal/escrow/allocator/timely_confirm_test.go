@@ -77,3 +77,24 @@ func TestReplayExpiresAnOverdueHold(t *testing.T) {
 		t.Errorf("response=%+v, expected a replay with GrantState=%v", replay, protocol.StateExpired)
 	}
 }
+
+func (shard *singleShard) simulateStall(duration time.Duration) {
+	shard.now = Time{Monotonic: shard.now.Monotonic + duration, WallMillis: shard.now.WallMillis + duration.Milliseconds()}
+	shard.runIterations(10)
+}
+
+// The hold is due during the first stall. Each further one begins during a grace period.
+func TestFurtherStallsNeitherEndNorPerpetuateAGracePeriod(t *testing.T) {
+	for _, request := range holdCompletions {
+		for stallCount, expected := range map[int]protocol.Code{1: protocol.CodeOK, 2: protocol.CodeOK, 5: protocol.CodeOK, 10: protocol.CodeExpired} {
+			shard := newSingleShard(t)
+			shard.createPools(10, testPool)
+			shard.expectCode(protocol.CodeOK, makeCart("order", 1000, testPool))
+			for range stallCount {
+				shard.simulateStall(3 * time.Second)
+			}
+			request.ReceivedAtMillis = 900
+			shard.expectCode(expected, request)
+		}
+	}
+}
