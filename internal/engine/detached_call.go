@@ -49,11 +49,21 @@ func (router *router) abandonCall(current *call, code protocol.Code) {
 	if original.isDetached || !original.request.Operation.PreventsExpiry() || detached.keys[key] || !detached.slots.HasRoom(original.home) {
 		return
 	}
+	if router.engine.GetClusterVersion() < protocol.Version9 { // An older leader would apply the call to a reused id.
+		return
+	}
 	detached.keys[key] = true
 	detached.slots.TakeSlot(original.home)
 	router.freeSlots = router.freeSlots[:len(router.freeSlots)-1]
 	*current = call{
 		id: original.id, state: callUnsent, request: original.request, route: original.route, home: original.home, startedAt: original.startedAt, isDetached: true,
+	}
+}
+
+// updateDetachedAge must precede each send.
+func (current *call) updateDetachedAge(now time.Duration) {
+	if current.isDetached {
+		current.request.DetachedAge = max(now-current.startedAt, time.Nanosecond)
 	}
 }
 

@@ -195,6 +195,7 @@ func (router *router) sendCall(current *call) {
 		router.renewCallID(current)
 	}
 	current.sentAt, current.hasStandbyCopies = engine.now.Monotonic, false
+	current.updateDetachedAge(engine.now.Monotonic)
 	if leader := engine.findLeader(route.shard); leader != nil && leader.IsServing() {
 		current.state = callLocal
 		if current.isMeasured && !current.isInBurst {

@@ -78,6 +78,9 @@ type Request struct {
 	// NextRefusalNumber is 1 + the last Response.ClosedRefusalCount that the router had when it forwarded this copy, or 0 if it
 	// is not forwarded. It is no part of the request's identity.
 	NextRefusalNumber uint64
+	// DetachedAge is 0 unless the caller already has a retryable response. It is then the time from the router's receipt to the sending of
+	// this copy. It is no part of the request's identity.
+	DetachedAge time.Duration
 }
 
 // GrantScope restricts what only an id's home knows. An empty field restricts nothing.

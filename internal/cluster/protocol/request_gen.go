@@ -1917,8 +1917,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Pool)
@@ -1958,6 +1958,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.ReceivedAtMillis)
 	o = msgp.AppendUint64(o, z.NextRefusalNumber)
+	o = msgp.AppendDuration(o, z.DetachedAge)
 	return
 }
 
@@ -2161,6 +2162,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DetachedAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DetachedAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2175,7 +2184,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(z.ID) + msgp.StringPrefixSize + len(z.Pool) + msgp.StringPrefixSize + len(z.ReleaseID) + msgp.Int64Size + msgp.Int64Size
+	s = 3 + msgp.Uint8Size + msgp.StringPrefixSize + len(z.ID) + msgp.StringPrefixSize + len(z.Pool) + msgp.StringPrefixSize + len(z.ReleaseID) + msgp.Int64Size + msgp.Int64Size
 	if z.Query == nil {
 		s += msgp.NilSize
 	} else {
@@ -2192,7 +2201,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Scope.PoolPrefix) + msgp.StringPrefixSize + len(z.Scope.Channel) + msgp.BoolSize
 	}
-	s += msgp.Int64Size + msgp.Uint64Size
+	s += msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 

@@ -92,6 +92,9 @@ func (calls *callTable) admitCall(current *call) bool {
 		calls.addBlockedCall(owner, current)
 		return false
 	}
+	if current.request.DetachedAge != 0 && !calls.admitDetachedCall(current) {
+		return false
+	}
 	if current.request.Scope != nil && !calls.admitScope(current) {
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
@@ -58,4 +59,21 @@ func (leader *leader) isLateDuringGrace(current *call, record *ledger.Record) bo
 	receivedAtMillis := cmp.Or(current.request.ReceivedAtMillis, leader.now.WallMillis) // An earlier release sends none.
 	lateness := time.Duration(receivedAtMillis-record.GetExpiryMillis()) * time.Millisecond
 	return current.request.Operation.PreventsExpiry() && lateness > timing.MaxFailoverTime && leader.now.Monotonic+leader.getTimeToDeadline(record) <= current.arrivedAt
+}
+
+// admitDetachedCall reports whether the call's id is a hold from before its receipt. If not, it ends the call without an effect, because
+// a deletion may have freed the id since. The age covers a router whose wall clock is ahead, and the stamp a copy that was delayed.
+func (calls *callTable) admitDetachedCall(current *call) bool {
+	request := &current.request
+	record, _, err := calls.ledger.GetRecord(request.ID)
+	if calls.recordError(err) {
+		return false
+	}
+	age := request.DetachedAge + calls.now.Monotonic - current.arrivedAt
+	receivedAtMillis := min(request.ReceivedAtMillis, calls.now.WallMillis-age.Milliseconds())
+	if record.State != protocol.StateHeld || record.ExpiresAtMillis-record.TTLMillis > receivedAtMillis {
+		calls.completeWithCode(current, protocol.CodeTimeout)
+		return false
+	}
+	return true
 }

@@ -71,3 +71,35 @@ func TestKnownBugTimelyConfirmAtAPausedNodeIsLate(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "-> expired", func(t *testing.T) { confirmDuringPause(t, 0, 0, 2) })
 }
+
+// The router that keeps a call after its retryable response is cut off until a deletion has freed the id. On odd seeds a new hold has the id by then.
+func TestDetachedCompletionHasNoEffectOnAFreedID(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		const deletedPool, ttl = "deleted", 30 * time.Second
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}}, 1000)
+		router := topology.MakeNodeID(1, 0)
+		completion := protocol.Request{Operation: protocol.OperationConfirm, ID: scenario.MakeShardID(topology.MakeShardID(0, 0))}
+		if seed >= 2 {
+			completion.Operation, completion.ReleaseID, completion.TTLMillis = protocol.OperationExtend, "payment", time.Hour.Milliseconds()
+		}
+		hold := makeHold(completion.ID, 1, ttl)
+		deletedHold := hold
+		deletedHold.Pool = deletedPool
+		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: deletedPool, Quantity: 100})
+		scenario.expectCode(protocol.CodeOK, 0, deletedHold)
+		scenario.Partition([]topology.NodeID{router})
+		attempt := scenario.Submit(router, completion, nil)
+		scenario.WaitForResponses(attempt)
+		scenario.require(attempt.Response.Code.IsRetryable(), "%v, expected a retryable response", attempt)
+		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationDeletePool, Pool: deletedPool, Query: &protocol.Query{Force: true}})
+		if seed%2 == 1 {
+			scenario.expectCode(protocol.CodeOK, 0, hold)
+		}
+		scenario.Heal()
+		scenario.RunFor(5 * time.Second)
+		scenario.expectCode(protocol.CodeOK, 0, hold)
+		scenario.RunFor(ttl + 2*time.Second)
+		state := scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationGetGrant, ID: hold.ID}).Response.Grant.State
+		scenario.require(state == protocol.StateExpired, "state=%v of a hold without a confirm or an extension, expected %v", state, protocol.StateExpired)
+	})
+}
