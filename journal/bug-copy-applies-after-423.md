@@ -30,3 +30,6 @@ The watermarks are per node. An attempt that got `503` at one node could reach t
 
 **No fix exists** for an attempt that a client or a proxy gave up before a node had read it. A paused node reads the same bytes at the same time as in a run in which the caller repeats the id after the opening, and that repeat must be granted.
 `TestKnownBugAbandonedAttemptIsGrantedAfterItsRetryGotPoolClosed` shows it.
+
+A second model reviewed this, and saw no `423` for an open pool on real processes, also at an added site. It found by reading that a recovery or an older leader can lower the count below a router's, whose abandoned
+attempts then passed until the count had caught up. Such a call is now stale, which resets the router's count. `TestCallWithARefusalCountAboveTheShardsIsStale` failed before.

@@ -48,9 +48,11 @@ func (leader *leader) recordClosedRefusal(current *call) {
 // A pool that is still closed does not count: its number keeps rising, and it grants nothing.
 func (leader *leader) mayPrecedeClosedRefusal(request *protocol.Request, channel string) bool {
 	refusals, nextNumber := &leader.closedRefusals, request.NextRefusalNumber
-	if nextNumber == 0 || !request.Operation.IsSale() || nextNumber > leader.ledger.GetClosedRefusalCount() {
+	expectedNumber := leader.ledger.GetClosedRefusalCount() + 1
+	if nextNumber == 0 || !request.Operation.IsSale() || nextNumber == expectedNumber {
 		return false
 	}
-	return nextNumber <= refusals.minNumber ||
+	// A recovery, or a leader of an earlier release, can lower the count below a router's.
+	return nextNumber > expectedNumber || nextNumber <= refusals.minNumber ||
 		slices.ContainsFunc(leader.listSaleKeys(request, channel, false), func(key saleKey) bool { return nextNumber <= refusals.lastNumbers[key] })
 }
