@@ -61,4 +61,10 @@ func TestCartsBeyondTheLimitHaveNoWaitersAndAreShed(t *testing.T) {
 	if shedCount != callCount-admittedCount || pool.queuedUnits != 0 {
 		t.Errorf("shedCount=%d and queuedUnits=%d, expected %d and 0", shedCount, pool.queuedUnits, callCount-admittedCount)
 	}
+	shard.sendDelay = 0
+	linked.runFor(2 * timing.ShardCallTimeout)
+	callID := shard.executeRequest(makeCart(fmt.Sprint("order-", callCount-1), 0, "left", "right"))
+	if linked.runFor(time.Second); linked.codes[callID] != protocol.CodeOK {
+		t.Errorf("code=%v for the repeat of a shed call, expected %v", linked.codes[callID], protocol.CodeOK)
+	}
 }

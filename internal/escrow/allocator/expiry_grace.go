@@ -58,7 +58,7 @@ func (leader *leader) getRemainingGrace(record *ledger.Record) (remaining time.D
 func (leader *leader) isLateDuringGrace(current *call, record *ledger.Record) bool {
 	receivedAtMillis := cmp.Or(current.request.ReceivedAtMillis, leader.now.WallMillis) // An earlier release sends none.
 	lateness := time.Duration(receivedAtMillis-record.GetExpiryMillis()) * time.Millisecond
-	return current.request.Operation.PreventsExpiry() && lateness > timing.MaxFailoverTime && leader.now.Monotonic+leader.getTimeToDeadline(record) <= current.arrivedAt
+	return current.request.Operation.PreventsExpiry() && lateness >= timing.MaxFailoverTime && leader.now.Monotonic+leader.getTimeToDeadline(record) <= current.arrivedAt
 }
 
 // admitDetachedCall reports whether the call's id is a hold from before its receipt. If not, it ends the call without an effect, because

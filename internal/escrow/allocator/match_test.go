@@ -80,6 +80,9 @@ func (shard *singleShard) GetRecord(key string) (value []byte, found bool, err e
 }
 
 func (shard *singleShard) Respond(_ topology.ShardID, _ Caller, response *protocol.Response) {
+	if response == nil { // The router would repeat the call.
+		return
+	}
 	shard.responseCounts[response.Code]++
 	shard.lastResponse = *response
 }

@@ -40,18 +40,24 @@ func TestCompletionBehindAmendmentsIsJudgedByItsArrival(t *testing.T) {
 }
 
 func TestNewLeaderWaitsForCompletionsBeforeItExpiresHolds(t *testing.T) {
+	const codeUndecided protocol.Code = 0
 	for _, request := range holdCompletions {
-		request.ReceivedAtMillis = 900
 		for _, test := range []struct {
-			delay      time.Duration
-			wallMillis int64
-			expected   protocol.Code
+			delay                        time.Duration
+			wallMillis, receivedAtMillis int64
+			expected                     protocol.Code
 		}{
-			{timing.CallResendInterval + timing.SiteRoundTrip, 1999, protocol.CodeOK},
-			{timing.ExpiryGracePeriod, 1999, protocol.CodeExpired},
-			{0, 60_000, protocol.CodeOK},
-			{timing.ExpiryGracePeriod, 60_000, protocol.CodeExpired},
+			{timing.CallResendInterval + timing.SiteRoundTrip, 1999, 900, protocol.CodeOK},
+			{timing.ExpiryGracePeriod, 1999, 900, protocol.CodeExpired},
+			{0, 60_000, 900, protocol.CodeOK},
+			{timing.ExpiryGracePeriod, 60_000, 900, protocol.CodeExpired},
+			{0, 2000, 2000, codeUndecided},
+			{timing.ExpiryGracePeriod, 2000, 2000, protocol.CodeExpired},
+			// A router of an earlier release sends no receivedAtMillis.
+			{0, 1999, 0, protocol.CodeOK},
+			{0, 2000, 0, codeUndecided},
 		} {
+			request.ReceivedAtMillis = test.receivedAtMillis
 			shard := newSingleShard(t)
 			shard.createPools(10, testPool)
 			shard.expectCode(protocol.CodeOK, makeCart("order", 1000, testPool))
