@@ -48,6 +48,8 @@ type heldFence struct {
 	token uint64
 	fence *recovery.Fence
 	owner group.Run
+	// receivedAt is the time of the owner's last request with the fence.
+	receivedAt time.Duration
 	// successorRunID is the owner's next run. No later one may use the fence, which that run does not obey.
 	successorRunID uint64
 }
@@ -80,6 +82,22 @@ func (r *replica) recordPresence(member group.MemberID) {
 	}
 	if r.isFenced(member) {
 		r.beginFenceRelease()
+	}
+	r.checkHeldFence(member)
+}
+
+// checkHeldFence runs at each envelope. A vouch can end the fence, or the poll of the owner's next run, without the holder.
+func (r *replica) checkHeldFence(sender group.MemberID) {
+	held := &r.fencing.held
+	if held.fence == nil {
+		return
+	}
+	if runID := r.recovery.Runs.GetID(held.owner.Member); runID > held.owner.ID {
+		held.successorRunID = cmp.Or(held.successorRunID, runID)
+	}
+	isAbandoned := sender == held.owner.Member && held.successorRunID == 0 && r.manager.clock-held.receivedAt >= fenceTimeout
+	if isAbandoned || sender == held.fence.Fenced {
+		*held = heldFence{}
 	}
 }
 
@@ -182,7 +200,7 @@ func (r *replica) serveFenceRequest(received *envelope) {
 			held.token = r.manager.drawToken()
 		}
 		if request.Fence != nil && request.Fence.HolderToken == held.token {
-			*held = heldFence{token: held.token, fence: request.Fence, owner: group.Run{Member: received.From, ID: received.RunID}}
+			*held = heldFence{token: held.token, fence: request.Fence, owner: group.Run{Member: received.From, ID: received.RunID}, receivedAt: r.manager.clock}
 		}
 		r.fencing.absentVoter, response.Token = request.AbsentVoter, held.token
 	}
@@ -259,7 +277,7 @@ func (r *replica) offerHeldFence(poll *envelope) *recovery.Fence {
 	if poll.From != held.owner.Member || poll.RunID == held.owner.ID || r.isSuperseded(poll) {
 		return nil
 	}
-	if held.successorRunID = cmp.Or(held.successorRunID, poll.RunID); poll.RunID != held.successorRunID && !failpoint.IsEnabled("fence_offered_twice") {
+	if poll.RunID != held.successorRunID && !failpoint.IsEnabled("fence_offered_twice") {
 		return nil
 	}
 	return held.fence

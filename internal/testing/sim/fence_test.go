@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -98,17 +99,19 @@ func TestReleasedFenceConfirmsNoRestoredVoter(t *testing.T) {
 	scenario.checkRestoreAfterUnwitnessedGrant(restoreOld, heal, reconnect)
 }
 
-// The first reboot of voter 1 hears both other voters, so nothing claims or releases its fence.
+// The first reboot of voter 1 hears both other voters, so nothing claims or releases its fence. The holder does not hear voter 2.
 func TestFenceConfirmsOnlyTheNextRun(t *testing.T) {
 	t.Parallel()
 	scenario := newScenarioWithAbsentVoter(t, 0)
 	restoreOld, heal := scenario.BackUpDisk(1), scenario.Partition(initialVoters)
+	healLink := scenario.Cut(initialVoters[:1], initialVoters[2:])
 	scenario.Crash(1)
 	scenario.Start(2)
 	scenario.RunFor(progressDelay)
 	scenario.Start(1)
 	scenario.RunFor(progressDelay)
 	reconnect := scenario.Partition(initialVoters[:1])
+	healLink()
 	scenario.checkRestoreAfterUnwitnessedGrant(restoreOld, heal, reconnect)
 }
 
@@ -188,4 +191,50 @@ func TestFormerMachineWithAFenceNeitherServesNorHalts(t *testing.T) {
 	scenario.Start(0)
 	scenario.WaitForCommits("every voter runs", scenario.listSiteShards(0)...)
 	scenario.requireNoLoss(1, grant)
+}
+
+// sellAfterVouchWithoutHolder lets voters 1 and 2 serve, while the holder 0 and the arbiters keep the fence of voter 1 claimable.
+func (scenario *scenario) sellAfterVouchWithoutHolder(isRebooted bool) (heal func()) {
+	heal = scenario.Partition([]topology.NodeID{1, 2})
+	if isRebooted {
+		scenario.Crash(1)
+	}
+	scenario.startNodes([]topology.NodeID{1, 2})
+	scenario.RunFor(2 * progressDelay)
+	scenario.require(scenario.Vouch(1, 0) == nil, "expected an accepted vouch%s", scenario.describeReplicas(0))
+	scenario.RunFor(2 * progressDelay)
+	_ = scenario.Vouch(2, 0) // It is refused if the first one sufficed.
+	scenario.RunFor(2 * progressDelay)
+	scenario.expectSuccess(1, makeGrant(scenario.MakeHomedID(0), 1))
+	return heal
+}
+
+// After the heal the holder hears only one of the other two voters.
+func TestHolderDropsAFenceThatAVouchHasEnded(t *testing.T) {
+	for _, isRebooted := range []bool{false, true} {
+		for _, unreachable := range []topology.NodeID{1, 2} {
+			t.Run(fmt.Sprintf("isRebooted=%v,unreachable=%d", isRebooted, unreachable), func(t *testing.T) {
+				t.Parallel()
+				scenario := newScenarioWithAbsentVoter(t, 0)
+				heal := scenario.sellAfterVouchWithoutHolder(isRebooted)
+				if unreachable == 1 { // Voter 2 must lead before the heal.
+					scenario.StopGracefully(1, func() { scenario.Start(1) })
+					scenario.WaitUntil("voter 2 leads", progressDelay, func() bool { return scenario.hasLeadership(0) && scenario.GetLeader(0) == 2 })
+				}
+				healLink := scenario.Cut(initialVoters[:1], []topology.NodeID{unreachable})
+				heal()
+				scenario.RunFor(2 * progressDelay)
+				scenario.checkRestoreAfterUnwitnessedGrant(scenario.BackUpDisk(1), scenario.Partition(initialVoters[1:]), healLink)
+			})
+		}
+	}
+}
+
+// For the holder and the arbiters, this is the execution of TestVotersRebootInTurnWhileTheThirdIsDown.
+func TestAssumptionRestoreAfterAVouchWithoutTheHolder(t *testing.T) {
+	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
+		scenario.Kill(2)
+		scenario.RunFor(absenceTime)
+		scenario.checkRestoreAfterUnwitnessedGrant(scenario.BackUpDisk(1), scenario.sellAfterVouchWithoutHolder(false), func() {})
+	})
 }
