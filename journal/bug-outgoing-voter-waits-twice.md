@@ -13,3 +13,5 @@ It is no witness of itself, so only one of its two witnesses responds, and `areP
 Beginning at the start of the poll was rejected: the timeout could expire during a cut, and the first witnesses to respond after the heal would suffice, although another has the only later record.
 
 **Test.** `TestOutgoingVoterWaitsForOneWitnessTimeout` fails without the fix.
+
+A second model reviewed this by reading, saw the test fail without the fix, and found no defect.

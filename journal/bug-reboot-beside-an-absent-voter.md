@@ -27,7 +27,7 @@ The owner and the fenced voter therefore do not count each other's proof (`TestF
 
 **Cost.** There is one new stall. The fenced voter returns with its proof while the holder is down, and every arbiter became unreachable or restarted within about a second of the holder's failure, or while the owner was down too.
 With more time between the two, the owner gets a release from whichever is left. The same holds if the holder is back on an empty or marked disk. It ends when the holder starts or an arbiter that has kept running is reachable, or by a vouch.
-A vouch that ends a fence leaves it claimable if holder and arbiter were only cut off, so a later rollback of that voter is then noticed only by the witnesses.
+A vouch that skips the holder and the arbiters [leaves the fence claimable](bug-vouch-leaves-a-fence-claimable.md) until the heal, which can lose a grant.
 While a voter is absent, each of the others sends five small requests a second to the holder and to each arbiter. The rule needs cluster version 9.
 
 **What remains.**
@@ -38,3 +38,5 @@ While a voter is absent, each of the others sends five small requests a second t
 
 **Tests.** `TestVotersRebootInTurnWhileTheThirdIsDown` is the first case. `fence_test.go` has one test for each failpoint, and `spec/fence.pml` is the model.
 `TestKnownBugRebootWhileAVoterIsDown` and `TestKnownBugFenceOutlastsItsHolderAndArbiter` are expected to fail.
+
+A second model reviewed this, also on real processes beside nodes of the release, and found two losses: [during a swap](bug-fence-skips-the-incoming-voter.md) and [after a vouch](bug-vouch-leaves-a-fence-claimable.md).

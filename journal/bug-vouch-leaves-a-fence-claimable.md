@@ -13,6 +13,6 @@ A holder may always forget a fence, which `spec/fence.pml` models as its restart
 **Cost.** A voter that returns briefly while the owner reboots makes the owner wait for it. So does a snapshot from before the owner's last reboot.
 
 **What remains.** The restore can come before the holder has heard from either voter again. For the holder and the arbiters that is an ordinary reboot beside an absent voter, and the restored disk has no trace of the vouch.
-No rule tells the two apart, so only the removal of fences, or a refusal of every vouch that skips the holder, would prevent it. `TestAssumptionRestoreAfterAVouchWithoutTheHolder` shows it.
+No rule tells the two apart, so only the removal of fences, or a refusal of every vouch that skips the holder and all arbiters, would prevent it. `TestAssumptionRestoreAfterAVouchWithoutTheHolder` shows it.
 
 **Tests.** `TestHolderDropsAFenceThatAVouchHasEnded`. `TestFenceConfirmsOnlyTheNextRun` now cuts the holder from the fenced voter, without which it would pass with its failpoint.
