@@ -27,6 +27,13 @@ type Storage struct {
 	GetReplicaReserve func() int64
 }
 
+func (s Storage) getReplicaReserve() uint64 {
+	if s.GetReplicaReserve == nil {
+		return 0
+	}
+	return uint64(s.GetReplicaReserve())
+}
+
 // Copy is a prefix of a shard's record log. It only grows, and after a crash it ends with a whole batch.
 //
 // A checkpoint, which syncs the record log and then its length, takes five flushes. Most syncs instead write the new
@@ -42,6 +49,8 @@ type Copy struct {
 	batchEndSize    int
 	journalSize     int64
 	needsCheckpoint bool
+	// lacksSpace is set from an opening within the reserve until the first checkpoint that finds space.
+	lacksSpace bool
 	// hasSkippedChunk is set while unsynced lacks a chunk of the incomplete batch.
 	hasSkippedChunk bool
 	isWriting       bool
@@ -59,6 +68,7 @@ func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
 	c := &Copy{storage: s, needsCheckpoint: true}
 	var journal []byte
 	var synced protocol.StoredCopy
+	replicaReserveBytes := s.getReplicaReserve()
 	s.Executor.Submit(func() (err error) {
 		saved, err := readState(s.FS, id)
 		if err != nil {
@@ -69,7 +79,7 @@ func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
 			return err
 		}
 		if !s.IsBackup {
-			synced = readSyncedState(s.FS, id)
+			synced, c.lacksSpace = readSyncedState(s.FS, id), checkSpace(s.FS, replicaReserveBytes) != nil
 		}
 		end := c.current.End
 		c.records, err = recordlog.Open(s.FS, s.Executor, formatFileName(id, recordsSuffix),
@@ -196,7 +206,7 @@ func (c *Copy) startWrite() {
 	c.isWriting, c.callbacks, c.unsynced, c.batchEndSize = true, nil, append([]byte(nil), c.unsynced[c.batchEndSize:]...), 0
 	finish := func(err error) {
 		if c.err = cmp.Or(c.err, err); c.err == nil {
-			c.durable = state
+			c.durable, c.lacksSpace = state, false
 		}
 		for _, done := range callbacks {
 			done(c.err)
@@ -217,11 +227,7 @@ func (c *Copy) startWrite() {
 
 func (c *Copy) writeCheckpoint(state protocol.StoredCopy, done func(error)) {
 	c.needsCheckpoint, c.journalSize = false, 0
-	saved := savedState{state, c.completeAtMillis}
-	var replicaReserveBytes uint64
-	if c.storage.GetReplicaReserve != nil {
-		replicaReserveBytes = uint64(c.storage.GetReplicaReserve())
-	}
+	saved, replicaReserveBytes := savedState{state, c.completeAtMillis}, c.storage.getReplicaReserve()
 	c.records.Sync(func(err error) {
 		if err != nil {
 			done(err)
@@ -239,7 +245,11 @@ func (c *Copy) writeCheckpoint(state protocol.StoredCopy, done func(error)) {
 func (c *Copy) writeFrame(payload []byte, state protocol.StoredCopy, done func(error)) {
 	name, offset := formatFileName(c.current.ID, journalSuffix), c.journalSize
 	c.journalSize += int64(getFrameSize(len(payload)))
+	replicaReserveBytes := c.storage.getReplicaReserve()
 	c.storage.Executor.Submit(func() error {
+		if err := checkSpace(c.storage.FS, replicaReserveBytes); err != nil {
+			return err
+		}
 		err := storage.UseFile(c.storage.FS, name, func(file disk.File) error {
 			if failpoint.IsEnabled("copy_acknowledged_without_sync") {
 				_, err := file.WriteAt(encodeFrame(payload), offset)

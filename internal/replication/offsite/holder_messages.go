@@ -73,6 +73,9 @@ func (h *Holder) receiveForOpenCopy(held *heldCopy, from topology.NodeID, messag
 	case len(held.callbacks) >= maxPendingSyncCount || held.records.IsBacklogged():
 	case message.Kind == protocol.CopyQuery:
 		h.respondWhenDurable(held, func() { h.sendInventory(from, message) })
+	case held.lacksSpace:
+		// Each attempt would otherwise add a chunk before its checkpoint fails. The leader repeats the update.
+		held.Sync(func(error) {})
 	case message.Kind == protocol.CopyAppend && update != nil:
 		if message.Session.Compare(held.latestSession) > 0 {
 			held.latestSession = message.Session
