@@ -42,6 +42,8 @@ type spaceBudget struct {
 	isMeasuring bool
 	// startedOffset and measuredOffset are getWriteOffset at the start of the last measurement, and of the last finished one.
 	startedOffset, measuredOffset int64
+	// unwrittenBytes is countUnwrittenRecordBytes at measuredOffset.
+	unwrittenBytes int64
 	// downloadedBytes counts the record chunks of snapshots.
 	downloadedBytes int64
 	// temporaryBytes is the size of the checkpoints that are being written. The budget already includes it.
@@ -88,6 +90,7 @@ func (m *ReplicaManager) advanceSpaceBudget(isTick bool) {
 		return
 	}
 	budget.isMeasuring, budget.startedOffset = true, m.getWriteOffset()
+	unwrittenBytes := m.countUnwrittenRecordBytes()
 	var sizeBytes, availableBytes uint64
 	m.config.Executor.Submit(func() (err error) {
 		sizeBytes, availableBytes, err = fs.MeasureSpace()
@@ -95,7 +98,7 @@ func (m *ReplicaManager) advanceSpaceBudget(isTick bool) {
 		return err
 	}, func(err error) {
 		if budget.isMeasuring = false; err == nil && m.err == nil { // The next write reports a failed disk.
-			budget.measuredOffset = budget.startedOffset
+			budget.measuredOffset, budget.unwrittenBytes = budget.startedOffset, unwrittenBytes
 			m.updateSpaceBudget(int64(sizeBytes), int64(availableBytes))
 		}
 	})
@@ -106,12 +109,26 @@ func (m *ReplicaManager) getWriteOffset() int64 {
 	return m.space.downloadedBytes + int64(m.log.appendedOffset) + int64(m.log.syncCount)*disk.BlockSize
 }
 
+// countUnwrittenRecordBytes bounds what the accepted entries have yet to add to the record files.
+func (m *ReplicaManager) countUnwrittenRecordBytes() (total int64) {
+	for _, r := range m.replicas {
+		if r.state.records == nil {
+			continue
+		}
+		total += int64(r.state.records.GetBufferedSize())
+		for entry := range r.raft.RangeEntriesAfter(r.state.applied.Index) {
+			total += int64(len(entry.Data))
+		}
+	}
+	return total
+}
+
 // getWritableBytes returns what replication may still write. The rest of the disk is for elections and a restart.
 func (m *ReplicaManager) getWritableBytes() int64 {
 	if !m.space.isEnabled {
 		return math.MaxInt64
 	}
-	return m.space.availableBytes - m.getMinReserve()/8 - 2*(m.getWriteOffset()-m.space.measuredOffset)
+	return m.space.availableBytes - m.space.unwrittenBytes - m.getMinReserve()/8 - 2*(m.getWriteOffset()-m.space.measuredOffset)
 }
 
 // hasSpaceForEntries is the last check before ENOSPC, for the writes that no level refuses, and for a node that fills before its

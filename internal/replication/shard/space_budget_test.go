@@ -487,3 +487,15 @@ func TestVoterWaitsForTheSpaceOfItsSnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestBufferedRecordsCountAsWritten(t *testing.T) {
+	const valueBytes = 32 << 10 // Less than starts a write.
+	s := startSiteOnVolumes(t, 100<<20)
+	s.writeToFirstShard(func(l *Leadership) { l.PutRecord("grant", make([]byte, valueBytes)) })
+	node := s.findLeader(0)
+	node.setAvailableBytes(1 << 20)
+	m := node.manager
+	if limit := m.space.availableBytes - m.getMinReserve()/8 - valueBytes; m.getWritableBytes() > limit {
+		t.Errorf("writableBytes=%d, expected at most limit=%d", m.getWritableBytes(), limit)
+	}
+}

@@ -160,11 +160,16 @@ func (s *Store) Sync(done func(error)) {
 // buffer by suspending Put and AppendRaw until a background write completes.
 // It is false after a write error, which the next Put returns.
 func (s *Store) IsBacklogged() bool {
+	return s.GetBufferedSize() >= backlogFactor*s.options.WriteSize && s.getWriteError() == nil
+}
+
+// GetBufferedSize returns the bytes that have yet to be written.
+func (s *Store) GetBufferedSize() int {
 	size := s.active.content.getBufferedSize()
 	for _, segment := range s.sealing {
 		size += segment.content.getBufferedSize()
 	}
-	return size >= backlogFactor*s.options.WriteSize && s.getWriteError() == nil
+	return size
 }
 
 // Close frees the index and closes the files without syncing. Outstanding syncs fail.
