@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
@@ -58,7 +57,7 @@ func (checker *checker) checkCallsBeforeDestruction(input record.Record) {
 // or an unanswered write. Only checkCallsBeforeDestruction sees those.
 func (checker *checker) isLosableResponse(call *call) bool {
 	if call.Operation.IsSaleCall() {
-		return checker.mayShowLostCommit(call) && checker.isRepeatedBeforeSettlement(call)
+		return call.Operation == record.ClosePool && checker.mayShowLostCommit(call) && checker.isRepeatedBeforeSettlement(call)
 	}
 	isOutcome := call.closesID() || call.getOutcome() != "" && (call.Operation == record.Grant || call.Operation == record.Adjust)
 	isLosable := call.IsDecided() && !call.IsSuccess() && !isOutcome
@@ -68,21 +67,12 @@ func (checker *checker) isLosableResponse(call *call) bool {
 	return isLosable && checker.mayShowLostCommit(call)
 }
 
-// isRepeatedBeforeSettlement matches a known issue of the README: after the loss of every site, the repeat of a lost sale call
+// isRepeatedBeforeSettlement matches a known issue of the README: after the loss of every site, the repeat of a lost close
 // executes again until the settlement has imported the original.
 func (checker *checker) isRepeatedBeforeSettlement(original *call) bool {
 	return checker.events[record.Loss][0].Description == "" && slices.ContainsFunc(checker.calls, func(repeat *call) bool {
 		return repeat.Operation == original.Operation && repeat.Request == original.Request &&
 			checker.getLossEnd(repeat) != 0 && !checker.mayShowLostCommit(repeat)
-	})
-}
-
-// mayHaveLostOpening matches a known issue of the README: until the settlement, a site that was lost within a second of an
-// open or a schedule can refuse new ids of that pool with 423.
-func (checker *checker) mayHaveLostOpening(refusal *call, pool string) bool {
-	return checker.getLossEnd(refusal) != 0 && slices.ContainsFunc(checker.calls, func(opening *call) bool {
-		return (opening.Operation == record.OpenPool || opening.Operation == record.Schedule) && opening.Pool == pool && !opening.IsReplayed &&
-			opening.End >= checker.events[record.Loss][0].Start.Add(-time.Second) && opening.Start <= refusal.End
 	})
 }
 

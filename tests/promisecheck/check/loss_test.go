@@ -106,14 +106,23 @@ func TestLostSaleCallExecutesAgainOnlyBeforeTheSettlement(t *testing.T) {
 	}
 }
 
-func TestRecoveredSiteMayLackOnlyARecentOpen(t *testing.T) {
+func TestLostOpenMustNotExecuteAgain(t *testing.T) {
+	calls := makeCheckoutFixture()
+	repeat := *calls["open"]
+	repeat.Start, repeat.End = convertSeconds(36), convertSeconds(36.1)
+	calls["repeated open"] = &repeat
+	destruction := record.Event{Kind: record.Destruction, Start: convertSeconds(35.5), End: convertSeconds(35.5)}
+	if report := calls.verifyRecord(testOptions, destruction, record.Event{Kind: record.Loss, Start: convertSeconds(29), End: convertSeconds(37)}); len(report.Violations[OneOutcome]) == 0 {
+		t.Fatal(report)
+	}
+}
+
+func TestRecoveredSiteMustKnowARecentOpen(t *testing.T) {
 	destruction := record.Event{Kind: record.Destruction, Start: convertSeconds(37), End: convertSeconds(37)}
-	for lossStartSeconds, isViolation := range map[float64]bool{35: false, 36: true} {
-		calls := makeCheckoutFixture()
-		calls.addCall("refusal", 38, makeGrant("late", 1, 0), 423, closedBody)
-		report := calls.verifyRecord(testOptions, destruction, record.Event{Kind: record.Loss, Start: convertSeconds(lossStartSeconds), End: convertSeconds(40), Description: "fra"})
-		if (len(report.Violations) > 0) != isViolation {
-			t.Errorf("lossStartSeconds=%v: expected isViolation=%t, got %v", lossStartSeconds, isViolation, report)
-		}
+	calls := makeCheckoutFixture()
+	calls.addCall("refusal", 38, makeGrant("late", 1, 0), 423, closedBody)
+	report := calls.verifyRecord(testOptions, destruction, record.Event{Kind: record.Loss, Start: convertSeconds(35), End: convertSeconds(40), Description: "fra"})
+	if len(report.Violations[SaleWindow]) == 0 {
+		t.Fatal(report)
 	}
 }

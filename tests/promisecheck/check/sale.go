@@ -37,8 +37,7 @@ func (checker *checker) checkSaleWindow(pool *poolHistory) {
 			checker.addViolation(SaleWindow, "decided while pool=%s was closed: %v", pool.name, decided)
 		}
 		for _, call := range grant.calls {
-			if call.body.Code == "pool_closed" && call.isRefusedBy(pool.name) && !sale.canHaveState(false, call.Start, call.End) &&
-				!checker.mayHaveLostOpening(call, pool.name) {
+			if call.body.Code == "pool_closed" && call.isRefusedBy(pool.name) && !sale.canHaveState(false, call.Start, call.End) {
 				checker.addViolation(SaleWindow, "refused while pool=%s was open: %v", pool.name, call)
 			}
 		}

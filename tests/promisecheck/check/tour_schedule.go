@@ -29,8 +29,7 @@ func (checker *checker) checkClosedWindow(call *call, channel string) {
 		isExplained := false
 		for name, pool := range checker.tour.pools {
 			isExplained = isExplained || checker.tour.sumQuantities(items, name) > 0 &&
-				(checker.canHaveSaleState(pool, channel, false, call.Start, call.End) || len(call.ListOptions()) > 1 && pool.deletionStart <= call.End ||
-					checker.mayHaveLostOpening(call, name))
+				(checker.canHaveSaleState(pool, channel, false, call.Start, call.End) || len(call.ListOptions()) > 1 && pool.deletionStart <= call.End)
 		}
 		if !isExplained {
 			checker.addViolation(SaleWindow, "refused while items=%v were on sale for channel=%q: %v", items.ListItems(), channel, call)
