@@ -1,6 +1,8 @@
 package disaster
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -17,20 +19,21 @@ func (s *settlement) addRecordedSales() {
 	}
 	for name, requests := range byPool {
 		if pool := s.getPool(name); !pool.IsDeleted {
-			pool.addLostSaleCalls(requests, s.startedAtMillis)
+			pool.addLostSaleCalls(requests, s.startedAtMillis, len(s.frozenShards) < len(s.listShards()))
 		}
 	}
 }
 
 // addLostSaleCalls stamps them in the order of the file, above the inherited calls and below those since the recovery. An
 // unknown call that precedes a known one of its kind is superseded, and gets a stamp below all others. A call since the
-// recovery that precedes a lost one is a repeat, so it is stamped again: a merge keeps the lower stamp.
-func (pool *poolSum) addLostSaleCalls(requests []*protocol.Request, startedAtMillis int64) {
-	isKnown, isInherited, isListed := map[[16]byte]bool{}, map[[16]byte]bool{}, map[[16]byte]bool{}
+// recovery that precedes a lost one is a repeat, so it is stamped again: a merge keeps the lower stamp. Unless hasSurvivor,
+// so is one that precedes a call with a lower stamp.
+func (pool *poolSum) addLostSaleCalls(requests []*protocol.Request, startedAtMillis int64, hasSurvivor bool) {
+	knownMillis, isInherited, isListed := map[[16]byte]int64{}, map[[16]byte]bool{}, map[[16]byte]bool{}
 	var latestMillis int64
 	for _, sale := range pool.Sales {
 		for _, call := range sale.Calls {
-			if isKnown[call.IDHash] = true; call.TimeMillis < startedAtMillis {
+			if knownMillis[call.IDHash] = min(cmp.Or(knownMillis[call.IDHash], math.MaxInt64), call.TimeMillis); call.TimeMillis < startedAtMillis {
 				isInherited[call.IDHash], latestMillis = true, max(latestMillis, call.TimeMillis)
 			}
 		}
@@ -43,9 +46,12 @@ func (pool *poolSum) addLostSaleCalls(requests []*protocol.Request, startedAtMil
 		}
 	}
 	lost, isSuperseded, hasLaterLostCall := &protocol.Sale{}, map[bool]bool{}, map[bool]bool{}
+	minLaterMillis := map[bool]int64{false: math.MaxInt64, true: math.MaxInt64}
 	for index, call := range slices.Backward(calls) {
-		if isKnown[call.IDHash] && (isInherited[call.IDHash] || !hasLaterLostCall[call.IsPlacement]) {
-			isSuperseded[call.IsPlacement] = true
+		millis, isKnown := knownMillis[call.IDHash]
+		isRepeat := hasLaterLostCall[call.IsPlacement] || !hasSurvivor && millis > minLaterMillis[call.IsPlacement]
+		if isKnown && (isInherited[call.IDHash] || !isRepeat) {
+			isSuperseded[call.IsPlacement], minLaterMillis[call.IsPlacement] = true, min(minLaterMillis[call.IsPlacement], millis)
 			continue
 		}
 		hasLaterLostCall[call.IsPlacement] = true

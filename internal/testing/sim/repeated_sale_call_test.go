@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/disaster"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
@@ -42,6 +43,44 @@ func TestRepeatOfALostCloseUndoesNoLaterOpen(t *testing.T) {
 	for _, shard := range scenario.listSiteShards(0) {
 		scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeShardID(shard), 1))
 	}
+}
+
+// repeatOpenAfterSecondRecovery loses an open with every site. Site 1 is recovered once more, and so takes the frozen
+// site 0 for a survivor. It gets a close, and then the repeat of the open.
+func repeatOpenAfterSecondRecovery(t *testing.T) (_ *scenario, open, closing disaster.RecordedCall) {
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
+	scenario.RunFor(witnessDelay)
+	nodes := scenario.cluster.ListNodes()
+	restoreDisks := scenario.BackUpDisks(nodes)
+	open = scenario.recordWrite(1, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 1))
+	scenario.Destroy(nodes...)
+	restoreDisks()
+	scenario.startNodes(nodes)
+	_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.cluster.ListShards(), IsForced: true, AcceptsLoss: true})
+	scenario.require(err == nil, "recover: %v", err)
+	scenario.RunFor(witnessDelay)
+	scenario.replaceSite(1)
+	scenario.RunFor(witnessDelay)
+	closing = scenario.recordWrite(1, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 1))
+	scenario.submitOnce(scenario.ListSiteNodes(1)[0], open.Request)
+	return scenario, open, closing
+}
+
+func TestRepeatOfALostOpenUndoesNoListedCloseAfterASecondRecovery(t *testing.T) {
+	t.Parallel()
+	scenario, open, closing := repeatOpenAfterSecondRecovery(t)
+	scenario.settle(makeFile(open, closing))
+	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
+}
+
+// See journal/bug-repeated-sale-call-before-settlement.md.
+func TestKnownBugRepeatOfALostOpenUndoesAnUnlistedCloseAfterASecondRecovery(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the pool is open", func(t *testing.T) {
+		scenario, open, _ := repeatOpenAfterSecondRecovery(t)
+		scenario.settle(makeFile(open))
+		scenario.require(scenario.submitOnce(0, makeGrant(scenario.MakeID(0), 1)).Response.Code != protocol.CodeOK, "the pool is open")
+	})
 }
 
 // See journal/bug-repeated-sale-call-before-settlement.md.
