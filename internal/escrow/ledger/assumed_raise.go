@@ -18,12 +18,13 @@ func (record *Record) DateClaim(placement Placement, id string) {
 	}
 }
 
-// dateLostClaim repeats what the incarnation that has lost the claim did.
+// dateLostClaim repeats what the incarnation that has lost the claim did. That is the one which the id names, or else the last.
 func (current *importer) dateLostClaim() {
-	if placement := current.placement; current.GetRecoveryNumber(placement.Shard) > 0 {
-		placement.Cluster = new(*placement.Cluster)
-		placement.Cluster.Recoveries = placement.Cluster.Recoveries[:current.GetRecoveryNumber(placement.Shard)-1]
-		current.record.DateClaim(placement, current.id)
+	cluster, shard := *current.placement.Cluster, current.placement.Shard
+	for isLast, number := true, current.GetRecoveryNumber(shard); number > 0; isLast, number = false, cluster.GetRecoveryNumber(shard) {
+		if cluster.Recoveries = cluster.Recoveries[:number-1]; isLast || strings.HasPrefix(current.id, cluster.FormatIDPrefix(shard)) {
+			current.record.DateClaim(Placement{Cluster: &cluster, Shard: shard}, current.id)
+		}
 	}
 }
 

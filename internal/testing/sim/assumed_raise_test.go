@@ -85,3 +85,21 @@ func TestLaterSettlementKeepsOnlyTheResentRaiseOffSale(t *testing.T) {
 	scenario.settle(makeFile(lines...))
 	scenario.expectLimitAndUnallocated(showPool, 97, 63)
 }
+
+func TestLostRaiseStaysOnSaleAfterTwoRecoveries(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 2, true)
+	origin := scenario.cluster.GetOrigin(showPool)
+	scenario.replaceSite(lostSite)
+	scenario.settle(disaster.SettleOptions{AssumesSold: true})
+	scenario.RunFor(witnessDelay)
+	scenario.dropCopyMessages(lostSite)
+	raise := scenario.recordWrite(lostSite, makeAdjustment(scenario.cluster.FormatIDPrefix(origin)+"more", 2))
+	scenario.expectLimitAndUnallocated(showPool, 92, 62)
+	scenario.network.observePacket = nil
+	scenario.replaceSite(lostSite)
+	scenario.RunFor(witnessDelay)
+	scenario.replaceSite(lostSite)
+	scenario.settle(makeFile(raise))
+	scenario.expectLimitAndUnallocated(showPool, 92, 62)
+}
