@@ -342,8 +342,14 @@ type ImportResult struct {
 	Probe            *ImportProbe
 	// LacksEarlierCalls says that the leader has not received the calls before Import.FirstCallIndex.
 	LacksEarlierCalls bool
-	// OperatorGrantIDs have taken units that the calls keep off sale after an assumed sale.
-	OperatorGrantIDs []string
+	// OperatorGrants have taken units that the calls keep off sale after an assumed sale.
+	OperatorGrants []OperatorGrant
 	// ClaimedAfterRecovery accompanies the Claim of a home, as in Response.
 	ClaimedAfterRecovery uint32
+}
+
+// OperatorGrant is a grant whose id has OperatorIDLabel.
+type OperatorGrant struct {
+	ID, Pool string
+	Quantity int64
 }

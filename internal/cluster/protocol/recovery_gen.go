@@ -574,9 +574,18 @@ func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.LacksEarlierCalls)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.OperatorGrantIDs)))
-	for za0003 := range z.OperatorGrantIDs {
-		o = msgp.AppendString(o, z.OperatorGrantIDs[za0003])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OperatorGrants)))
+	for za0003 := range z.OperatorGrants {
+		// map header, size 3
+		// string "ID"
+		o = append(o, 0x83, 0xa2, 0x49, 0x44)
+		o = msgp.AppendString(o, z.OperatorGrants[za0003].ID)
+		// string "Pool"
+		o = append(o, 0xa4, 0x50, 0x6f, 0x6f, 0x6c)
+		o = msgp.AppendString(o, z.OperatorGrants[za0003].Pool)
+		// string "Quantity"
+		o = append(o, 0xa8, 0x51, 0x75, 0x61, 0x6e, 0x74, 0x69, 0x74, 0x79)
+		o = msgp.AppendInt64(o, z.OperatorGrants[za0003].Quantity)
 	}
 	o = msgp.AppendUint32(o, z.ClaimedAfterRecovery)
 	return
@@ -727,23 +736,60 @@ func (z *ImportResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0004 uint32
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "OperatorGrantIDs")
+			err = msgp.WrapError(err, "OperatorGrants")
 			return
 		}
 		if zb0004 > z5bbecee9limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.OperatorGrantIDs) >= int(zb0004) {
-			z.OperatorGrantIDs = (z.OperatorGrantIDs)[:zb0004]
+		if cap(z.OperatorGrants) >= int(zb0004) {
+			z.OperatorGrants = (z.OperatorGrants)[:zb0004]
 		} else {
-			z.OperatorGrantIDs = make([]string, zb0004)
+			z.OperatorGrants = make([]OperatorGrant, zb0004)
 		}
-		for za0003 := range z.OperatorGrantIDs {
-			z.OperatorGrantIDs[za0003], bts, err = msgp.ReadStringBytes(bts)
+		for za0003 := range z.OperatorGrants {
+			var field []byte
+			_ = field
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "OperatorGrantIDs", za0003)
+				err = msgp.WrapError(err, "OperatorGrants", za0003)
 				return
+			}
+			for zb0005 > 0 {
+				zb0005--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OperatorGrants", za0003)
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "ID":
+					z.OperatorGrants[za0003].ID, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "OperatorGrants", za0003, "ID")
+						return
+					}
+				case "Pool":
+					z.OperatorGrants[za0003].Pool, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "OperatorGrants", za0003, "Pool")
+						return
+					}
+				case "Quantity":
+					z.OperatorGrants[za0003].Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "OperatorGrants", za0003, "Quantity")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "OperatorGrants", za0003)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -786,8 +832,8 @@ func (z *ImportResult) Msgsize() (s int) {
 		s += z.Probe.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0003 := range z.OperatorGrantIDs {
-		s += msgp.StringPrefixSize + len(z.OperatorGrantIDs[za0003])
+	for za0003 := range z.OperatorGrants {
+		s += 1 + 3 + msgp.StringPrefixSize + len(z.OperatorGrants[za0003].ID) + 5 + msgp.StringPrefixSize + len(z.OperatorGrants[za0003].Pool) + 9 + msgp.Int64Size
 	}
 	s += msgp.Uint32Size
 	return
@@ -982,6 +1028,76 @@ func (z *NodeData) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeData) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.KnownShards) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.ReplicaShards) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z OperatorGrant) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "ID"
+	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = msgp.AppendString(o, z.ID)
+	// string "Pool"
+	o = append(o, 0xa4, 0x50, 0x6f, 0x6f, 0x6c)
+	o = msgp.AppendString(o, z.Pool)
+	// string "Quantity"
+	o = append(o, 0xa8, 0x51, 0x75, 0x61, 0x6e, 0x74, 0x69, 0x74, 0x79)
+	o = msgp.AppendInt64(o, z.Quantity)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OperatorGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Pool":
+			z.Pool, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pool")
+				return
+			}
+		case "Quantity":
+			z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quantity")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z OperatorGrant) Msgsize() (s int) {
+	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 5 + msgp.StringPrefixSize + len(z.Pool) + 9 + msgp.Int64Size
 	return
 }
 

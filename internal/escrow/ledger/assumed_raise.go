@@ -54,7 +54,7 @@ func (pool *Pool) MayHaveLostMint(claimedAfterRecovery uint32) (bool, error) {
 
 // RaiseForOperator mints a claim, and grants its units to a new id of the operator. Neither the free units nor the count
 // change, so it needs no slack.
-func (pool *Pool) RaiseForOperator(request *protocol.Request, claim uint32) (grantID string) {
+func (pool *Pool) RaiseForOperator(request *protocol.Request, claim uint32) protocol.OperatorGrant {
 	pool.IncreaseLimit(request.ID, claim, request.Quantity)
 	return pool.grantToOperator(fmt.Sprintf("%q %q %d", pool.Name, request.ID, request.Operation), request.ID, request.Quantity)
 }

@@ -56,7 +56,7 @@ func (ledger *Ledger) ReturnToOperator(request *protocol.Request, record *Record
 }
 
 // returnEachItem makes each item's change through apply. The units of a grant that MayBeResold go to new grants of the operator.
-func (ledger *Ledger) returnEachItem(request *protocol.Request, record *Record, apply func(item Item, change func())) (operatorIDs []string) {
+func (ledger *Ledger) returnEachItem(request *protocol.Request, record *Record, apply func(item Item, change func())) (operatorGrants []protocol.OperatorGrant) {
 	items, changeID, mayBeResold := slices.Collect(record.RangeItems), record.GetChangeID(request), ledger.MayBeResold(request.ID, record)
 	for index, units := range record.ListReturnedUnits(request) {
 		if units <= 0 {
@@ -66,24 +66,24 @@ func (ledger *Ledger) returnEachItem(request *protocol.Request, record *Record, 
 			pool := ledger.GetPool(items[index].Pool)
 			if pool.Release(request.ID, record, units, ReturnEventTypes[request.Operation], changeID); mayBeResold && !pool.IsDeleted() {
 				cause := fmt.Sprintf("%q %q %d %q", pool.Name, request.ID, request.Operation, changeID)
-				operatorIDs = append(operatorIDs, pool.grantToOperator(cause, request.ID, units))
+				operatorGrants = append(operatorGrants, pool.grantToOperator(cause, request.ID, units))
 			}
 		})
 	}
-	return operatorIDs
+	return operatorGrants
 }
 
 // grantToOperator derives an unused id from cause. The grant's reference names the one that has returned the units.
-func (pool *Pool) grantToOperator(cause, formerID string, units int64) (id string) {
+func (pool *Pool) grantToOperator(cause, formerID string, units int64) protocol.OperatorGrant {
 	ledger, record := pool.ledger, Record{Pool: pool.Name, Quantity: units, Reference: formerID}
 	if pool.HasParent() { // Each ancestor gets its own.
 		record.editOrder().OmitsParents = true
 	}
 	for hash := sha256.Sum256([]byte(cause)); ; hash = sha256.Sum256(hash[:]) {
-		id = fmt.Sprintf("%s%s%x", ledger.getAssumedSale().IDPrefix, protocol.OperatorIDLabel, hash[:12])
+		id := fmt.Sprintf("%s%s%x", ledger.getAssumedSale().IDPrefix, protocol.OperatorIDLabel, hash[:12])
 		if _, found, _ := ledger.store.GetRecord(id); !found {
 			pool.Grant(id, &record)
-			return id
+			return protocol.OperatorGrant{ID: id, Pool: pool.Name, Quantity: units}
 		}
 	}
 }

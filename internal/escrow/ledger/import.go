@@ -329,7 +329,7 @@ func (current *importer) mintRaise(request *protocol.Request) (isAdded bool, err
 	mayBeLost, err := current.openPool(request.Pool).MayHaveLostMint(cmp.Or(request.Query, &protocol.Query{}).ClaimedAfterRecovery)
 	current.changePools([]Item{{Pool: request.Pool}}, func() {
 		if pool := current.GetPool(request.Pool); mayBeLost && !pool.IsDeleted() {
-			current.result.OperatorGrantIDs = []string{pool.RaiseForOperator(request, current.result.Claim)}
+			current.result.OperatorGrants = []protocol.OperatorGrant{pool.RaiseForOperator(request, current.result.Claim)}
 		} else {
 			pool.IncreaseLimit(request.ID, current.result.Claim, request.Quantity)
 		}
@@ -545,8 +545,8 @@ func (current *importer) returnAllUnits(operation protocol.Operation) {
 }
 
 func (current *importer) returnItems(request *protocol.Request) {
-	ids := current.returnEachItem(request, &current.record, func(item Item, change func()) { current.changePools([]Item{item}, change) })
-	current.result.OperatorGrantIDs = append(current.result.OperatorGrantIDs, ids...)
+	grants := current.returnEachItem(request, &current.record, func(item Item, change func()) { current.changePools([]Item{item}, change) })
+	current.result.OperatorGrants = append(current.result.OperatorGrants, grants...)
 }
 
 func (current *importer) importCancel(call *protocol.ImportedCall) (isAdded bool) {

@@ -56,7 +56,7 @@ func (s *settlement) matchClaims(imports []*plannedImport) error {
 func (s *settlement) selectSpentRaises(optional []*plannedImport) (selected []*plannedImport) {
 	for _, mint := range optional {
 		if pool := s.getPool(mint.Calls[0].Request.Pool); mint.claim != nil && mint.claim.result.Conflict == "" && mint.result.AddedCount > 0 &&
-			len(mint.result.OperatorGrantIDs) == 0 && pool.getSurplus() < 0 {
+			len(mint.result.OperatorGrants) == 0 && pool.getSurplus() < 0 {
 			pool.importedUnits += mint.Calls[0].Request.Quantity
 			selected = append(selected, mint.claim, mint)
 		}

@@ -242,7 +242,7 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 	imports = append(imports, s.selectSpentRaises(optional)...)
 	s.expireUncertainHolds(imports)
 	s.expireResoldHolds(imports)
-	return append(imports, s.planSurpluses()...), s.checkDeficits()
+	return append(imports, s.planSurpluses()...), errors.Join(s.checkDeficits(), s.describeWithheldUnits(imports))
 }
 
 // planSurpluses completes the result, and returns the operator's grants.

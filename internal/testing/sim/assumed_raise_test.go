@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"regexp"
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -102,4 +104,20 @@ func TestLostRaiseStaysOnSaleAfterTwoRecoveries(t *testing.T) {
 	scenario.replaceSite(lostSite)
 	scenario.settle(makeFile(raise))
 	scenario.expectLimitAndUnallocated(showPool, 92, 62)
+}
+
+// The raise is the runbook's remedy for the oversold pool, but its units go to the operator.
+func TestDeficitNamesTheOperatorsGrantThatCanCoverIt(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 2, true)
+	scenario.replaceSite(lostSite)
+	scenario.settle(disaster.SettleOptions{AssumesSold: true})
+	scenario.RunFor(witnessDelay)
+	scenario.replaceSite(lostSite)
+	lines := []disaster.RecordedCall{makeLine(makeGrant(scenario.MakeID(lostSite), 61), nil), makeLine(makeAdjustment(scenario.MakeID(lostSite), 61), nil)}
+	_, err := scenario.Settle(makeFile(lines...))
+	match := regexp.MustCompile(`grant_id="([^"]+)" quantity=61`).FindStringSubmatch(fmt.Sprint(err))
+	scenario.require(errors.Is(err, disaster.ErrDeficit) && match != nil, "err=%v, expected a deficit that names a grant", err)
+	scenario.settle(makeFile(append(lines, makeLine(makeRelease(match[1], "sold", 61), nil))...))
+	scenario.expectLimitAndUnallocated(showPool, 151, 60)
 }
