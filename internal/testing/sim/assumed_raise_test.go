@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func (scenario *scenario) expectLimitAndUnallocated(pool string, limit, unallocated int64) {
@@ -120,4 +121,21 @@ func TestDeficitNamesTheOperatorsGrantThatCanCoverIt(t *testing.T) {
 	scenario.require(errors.Is(err, disaster.ErrDeficit) && match != nil, "err=%v, expected a deficit that names a grant", err)
 	scenario.settle(makeFile(append(lines, makeLine(makeRelease(match[1], "sold", 61), nil))...))
 	scenario.expectLimitAndUnallocated(showPool, 151, 60)
+}
+
+// See journal/bug-settlement-withholds-sold-units.md. The lines are those of a leader of the previous release.
+func TestKnownBugSettlementRefusesARefundThatARollbackHasResold(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "surplus=-4", func(t *testing.T) {
+		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
+		order := makeGrant(scenario.MakeID(0), 90)
+		scenario.expectCode(protocol.CodeOK, 0, order)
+		scenario.RunFor(witnessDelay)
+		scenario.replaceSite(0)
+		scenario.settle(disaster.SettleOptions{AssumesSold: true})
+		scenario.RunFor(witnessDelay)
+		file := makeFile(makeLine(makeRelease(order.ID, "refund", 4), nil), makeLine(makeGrant(scenario.MakeID(0), 4), nil))
+		scenario.replaceSite(0)
+		scenario.settle(file)
+	})
 }
