@@ -124,7 +124,7 @@ func (current *importer) applyEdits() (err error) {
 	calls := current.imported.Calls
 	for first := 0; err == nil && first < len(calls); {
 		// The acknowledged calls come first, and have applied each unanswered one that their responses need.
-		if current.isApplied[first] || current.mayHaveForeignCalls && calls[first].IsUncertain() && calls[first].IsUnprovenReturn() {
+		if current.isApplied[first] || current.mayBeForeignReturn(&calls[first]) {
 			first++
 			continue
 		}

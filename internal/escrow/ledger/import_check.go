@@ -28,6 +28,15 @@ func (current *importer) isReportedAsReleased() bool {
 	return slices.ContainsFunc(current.imported.Calls, func(call protocol.ImportedCall) bool { return call.GetRefusingState() == protocol.StateReleased })
 }
 
+// mayBeForeignReturn reports whether call is an unanswered cancel or release that may never have reached the grant. Only
+// the grant itself, and no closure for another scope, refuses a write as released.
+func (current *importer) mayBeForeignReturn(call *protocol.ImportedCall) bool {
+	return current.mayHaveForeignCalls && call.IsUncertain() && call.IsUnprovenReturn() &&
+		(call.Request.Operation != protocol.OperationRelease || !slices.ContainsFunc(current.imported.Calls, func(refusal protocol.ImportedCall) bool {
+			return refusal.GetRefusingState() == protocol.StateReleased && refusal.Response.Grant.State != protocol.StateNone
+		}))
+}
+
 func (current *importer) hasQuantities(items []protocol.Item) bool {
 	return !slices.ContainsFunc(items, func(item protocol.Item) bool { return item.Quantity > current.record.getPoolQuantity(item.Pool) })
 }

@@ -156,8 +156,10 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 		response.Code = protocol.CodeGrantNotFound
 	case body.Code == refusals[protocol.CodeExpired].problem.code && slices.Contains(editOperations, operation):
 		response.Code = protocol.CodeExpired
-	case (body.Code == refusals[protocol.CodeReleased].problem.code || body.Code == refusals[protocol.CodeCancelled].problem.code) && slices.Contains(editOperations, operation):
-		response.Code = protocol.CodeReleased
+	case body.Code == refusals[protocol.CodeReleased].problem.code && slices.Contains(editOperations, operation):
+		response.Code, response.Grant.State = protocol.CodeReleased, protocol.StateReleased
+	case body.Code == refusals[protocol.CodeCancelled].problem.code && slices.Contains(editOperations, operation):
+		response.Code = protocol.CodeReleased // It has no state, because an id without a grant can be cancelled too.
 	case body.Code == refusals[protocol.CodeConfirmed].problem.code && (operation == protocol.OperationCancel || slices.Contains(editOperations, operation)):
 		response.Code = protocol.CodeConfirmed
 	case body.Code == refusals[protocol.CodePoolNotFound].problem.code:
