@@ -31,4 +31,6 @@ Cost: a new raise of an older pool stays off sale until the operator releases it
 
 ## Test
 
-`TestAssumedSaleKeepsTheReturnsOfEarlierGrantsOffSale`, those of `assumed_raise_test.go`, and the model `assumed`. For the open part, the known bugs of `assumed_sale_test.go`.
+`TestAssumedSaleKeepsTheReturnsOfEarlierGrantsOffSale`, those of `assumed_raise_test.go`, and the model `assumed`. For the open part, the known bugs of `assumed_sale_test.go`, and `TestKnownBugRollbackSellsRefundsAfterAnAssumedSale`, which runs that release.
+
+A second model reviewed the rule for raises on real processes, also for a child and its parent, and across a rollback. It found no oversell, but [a refused file](bug-settlement-withholds-sold-units.md).

@@ -11,3 +11,6 @@
 **Cost.** Such a call gets `503 recovering` for one round trip, or while no survivor is reachable.
 
 **Test.** `TestRecoveredSiteSellsAPoolWhoseOpenItHasLost`.
+
+**A second model reviewed** it on real processes, with the surviving site on `121a5fa5`. Pools that were opened just before the loss gave `503` at most once per shard, and never `423`.
+A closed pool gave `503` behind a cut, and `423` after the heal. The promise check's exemption is gone.

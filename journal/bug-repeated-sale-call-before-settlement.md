@@ -13,4 +13,8 @@ A close since the recovery that precedes a lost call in the file was a repeat, a
 **Still open.** The repeat of a lost close is not marked as a replay, and is in force until the settlement. Refusing it would also refuse the new close that keeps a restored pool from selling.
 
 **Test.** `TestRepeatOfALostOpenUndoesNoLaterClose`, `TestRepeatOfALostCloseUndoesNoLaterOpen`; for the open part, `TestKnownBugRepeatOfALostCloseIsNoReplayBeforeTheSettlement`.
-The promise check exempts such repeats in `isRepeatedBeforeSettlement`.
+The promise check exempts such a close in `isRepeatedBeforeSettlement`.
+
+**A second model reviewed** the fix on real processes, and broke it. If a site is recovered again, or later than the others, it takes a frozen site for a survivor, and executes the repeat of a lost open.
+The pool then sold after the settlement, despite a later close. If every shard is frozen, the settlement now also stamps a call again whose line precedes one with a lower stamp: `TestRepeatOfALostOpenUndoesNoListedCloseAfterASecondRecovery`.
+A close that follows the export is still undone: `TestKnownBugRepeatOfALostOpenUndoesAnUnlistedCloseAfterASecondRecovery`. To prevent that, a shard would have to learn whether its peer is frozen, which was not tried.

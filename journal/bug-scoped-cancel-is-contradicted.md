@@ -16,3 +16,5 @@ The first fix left a `403` for the repeat after a grant outside the scope. The i
 A model that tested the clients found that the same token's delayed adjustment still took effect after its cancel. It now gets `422`, as with an unrestricted token.
 
 **Test.** `TestScopedCancelClosesIDForChoiceWithOptionInScope`, `TestScopedCancelIsReplayedAfterAdjustmentWithItsID`, `TestScopedCancelIsReplayedAfterAGrantOfAnotherScope`, `TestScopedCancelExcludesADelayedAdjustmentOfItsScope`.
+
+A second model reviewed the last two fixes on real processes with restricted tokens, also after a restore, and found no fault.

@@ -30,3 +30,6 @@ Each case has a twin with the same file and the same records, in which an unrest
 ## Test
 
 `TestSettlementKeepsAGrantWhoseIDAnotherScopeHadClosed`, and those of `settlement_scope_test.go`.
+
+A second model reviewed the fix on real processes with restricted tokens. It found in the simulator that a `409 released` no longer proved an unanswered release in such a cluster, so the confirm's repeat succeeded.
+Only the grant itself gives that refusal, so it is proof again: `TestRefusalProvesAnUnansweredReleaseThatAnotherScopeMayHaveSent`. A `cancelled` can come from another scope's closure, and proves nothing there.

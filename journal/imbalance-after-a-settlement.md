@@ -15,3 +15,5 @@ It made that estimate at the start of every settlement, also of the test's repea
 
 A seed of `TestLossSeeds` reported a false `sold_out` while the shards' rows had every unit allocated. An unanswered deletion of the pool had been lost with its site. The simulator remembered
 that tombstone, and stopped updating the totals of a pool that still sold. It now does so only if a current shard has a tombstone, so such a pool's commits are checked too.
+
+A second model reviewed both changes by reading them. Each checks the totals in every state in which they were checked before.

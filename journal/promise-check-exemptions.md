@@ -14,8 +14,8 @@ several wrong answers of the release `121a5fa5`.
 | So were an `expired` beside a replay, and deletions' keys | The same | The same | The same, for `expired` |
 | A consumer that read the feed then was not compared | A cursor that skips events after a recovery | It must have every event of the others, in order. It may have more only from before the destruction | The same |
 | A deleted pool's lost orders needed no event | A missing `purged` | Removed | `TestLostOrderOfADeletedPoolNeedsAPurgedEvent` |
-| Sale calls were ignored after the loss of every site | A reopened pool | The settlement's file lists them. Only [one open bug](bug-repeated-sale-call-before-settlement.md), which this found, is exempt | `TestLostSaleCallExecutesAgainOnlyBeforeTheSettlement` |
-| Each `423` of that site was ignored | Any false `423` | Only a known issue is exempt: the pool was opened or scheduled since a second before `KNOWN UNTIL` | `TestRecoveredSiteMayLackOnlyARecentOpen` |
+| Sale calls were ignored after the loss of every site | A reopened pool | The settlement's file lists them. Only [one open bug](bug-repeated-sale-call-before-settlement.md), which this found, is exempt, and only for a close | `TestLostSaleCallExecutesAgainOnlyBeforeTheSettlement` |
+| Each `423` of that site was ignored | Any false `423` | Removed with [that fix](bug-recovered-site-lacked-open.md) | `TestRecoveredSiteMustKnowARecentOpen` |
 | `overloaded` was always allowed | A leaked slot, or a wrong reason | It needs 128 concurrent attempts within the last second. A node sheds none below 192 | `TestTwoSecondLimitAppliesUnlessTheMachineStalled` |
 | "The node is stopping" was always allowed | A stream that refuses for ever | It needs a shutdown in progress | The same |
 | A tour's holds had no time limit | A late expiry of a choice or an amended hold | They have that of other holds | `TestLateExpiryOfATourOrderIsReported` |
