@@ -1,17 +1,18 @@
 # After an assumed sale, a later settlement refused a complete file
 
-**Found by** a model that tested the operator's tools, as a negative surplus in a random run. A second model diagnosed it, and reproduced both causes on real processes.
+**Found by** a model that tested the operator's tools, as a negative surplus in a random run. A second model diagnosed it, and showed three causes on real processes.
 
 **Cause.** An import repeats the rule of an earlier `--assume-sold`, and grants the units of some refunds and raises to the operator. If the lost commits had sold those units instead, the pool has a deficit.
 
 1. A leader of `121a5fa5` had handled the refund, after a rollback.
-2. The raise's home was recovered twice. The import dated the claim for the last retired incarnation, which the id did not name. That came with the rule for raises.
+2. The raise's home was recovered twice. The import dated the claim for the last retired incarnation, which the id did not name.
+3. The pool's creation was lost too, and its import did not mark it as younger than the assumed sale. The last two came with the rule for raises.
 
 The runbook's remedy, a raise with a new id, went to the operator too. The operator's new ids were in no export, so the site stayed frozen unless real orders were refunded.
 
-**Fix.** A lost claim is dated for the incarnation that its id names. The error of a deficit names the operator's ids, and a listed release of those covers it.
+**Fix.** A lost claim is dated for the incarnation that its id names, and an imported creation marks its pool. The error of a deficit names the operator's ids, and a listed release of those covers it.
 
 **Still open.** The first cause, and the second for an id that names no incarnation, still need that line. Releasing the units automatically was rejected:
 a deficit can also mean that the file lacks a release, whose repeat would then sell units that a lost order may have.
 
-**Test.** `TestLostRaiseStaysOnSaleAfterTwoRecoveries`, `TestDeficitNamesTheOperatorsGrantThatCanCoverIt`; for the open part, `TestKnownBugSettlementRefusesARefundThatARollbackHasResold`.
+**Test.** `TestLostRaiseStaysOnSaleAfterTwoRecoveries`, `TestLostRaiseOfALostPoolStaysOnSaleAfterAnAssumedSale`, `TestDeficitNamesTheOperatorsGrantThatCanCoverIt`; for the open part, `TestKnownBugSettlementRefusesARefundThatARollbackHasResold`.

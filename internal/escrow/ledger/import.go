@@ -287,6 +287,9 @@ func (current *importer) importCreation(request *protocol.Request) (isAdded bool
 		pool.AdjustLimit(request.Quantity)
 		pool.SaveLimitRecord()
 		pool.SaveCreationEvent()
+		if current.hasInheritedAssumedSale() {
+			pool.MarkAsLaterPool()
+		}
 	})
 	current.putPoolRecord(importedLimitRecordPrefix+request.Pool, request.Pool, nil)
 	return true, nil
@@ -326,7 +329,7 @@ func (current *importer) importIncrease(request *protocol.Request) (isAdded bool
 }
 
 func (current *importer) mintRaise(request *protocol.Request) (isAdded bool, err error) {
-	mayBeLost, err := current.openPool(request.Pool).MayHaveLostMint(cmp.Or(request.Query, &protocol.Query{}).ClaimedAfterRecovery)
+	mayBeLost, err := current.mayRepeatLostMint(request)
 	current.changePools([]Item{{Pool: request.Pool}}, func() {
 		if pool := current.GetPool(request.Pool); mayBeLost && !pool.IsDeleted() {
 			current.result.OperatorGrants = []protocol.OperatorGrant{pool.RaiseForOperator(request, current.result.Claim)}

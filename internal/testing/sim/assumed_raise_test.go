@@ -107,6 +107,28 @@ func TestLostRaiseStaysOnSaleAfterTwoRecoveries(t *testing.T) {
 	scenario.expectLimitAndUnallocated(showPool, 92, 62)
 }
 
+func TestLostRaiseOfALostPoolStaysOnSaleAfterAnAssumedSale(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+	scenario.RunFor(witnessDelay)
+	scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
+	scenario.settle(disaster.SettleOptions{AssumesSold: true})
+	scenario.RunFor(witnessDelay)
+	restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+	lines := []disaster.RecordedCall{scenario.recordWrite(0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: "later", Quantity: 10})}
+	for index := range 1500 { // The dry run then has the creation and the raise in different requests.
+		lines = append(lines, makeLine(makeCancel(fmt.Sprintf("%0200d", index)), nil))
+	}
+	raise := makeAdjustment("listed", 4)
+	raise.Pool = "later"
+	lines = append(lines, scenario.recordWrite(0, raise), scenario.recordWrite(0, makePoolGrant("order", "later", 14)))
+	scenario.rollBackSite(restoreDisks)
+	scenario.settle(makeFile(lines...))
+	raise.ID = "new"
+	scenario.expectCode(protocol.CodeOK, 0, raise)
+	scenario.expectLimitAndUnallocated("later", 18, 4)
+}
+
 // The raise is the runbook's remedy for the oversold pool, but its units go to the operator.
 func TestDeficitNamesTheOperatorsGrantThatCanCoverIt(t *testing.T) {
 	t.Parallel()
