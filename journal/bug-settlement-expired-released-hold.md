@@ -10,3 +10,6 @@ The record therefore showed both orders at once, which the check reported as an 
 **Fix.** After a `released` or `cancelled` refusal of a confirm, an extension or an amendment, the id's unanswered releases and cancels apply to an overdue hold too.
 
 **Test.** `TestRefusalProvesTheUnansweredReleaseOfAnOverdueHold`.
+
+A model that reviewed the settlement shuffled a file's lines on real processes. If an empty release was listed before the cancel that had preceded it, as concurrent calls can be, the hold was imported as expired.
+The cancel now comes first if its response shows `released`: `TestEmptyReleaseThatIsListedBeforeItsCancelProvesNoExpiry`.

@@ -158,7 +158,7 @@ func makeConflictResult(err error, callIndex int) (protocol.ImportResult, error)
 }
 
 // selectNextCall returns first, unless that releases all that remains and has reported fewer units than the record has.
-// A release or a cancel without a response then preceded it, and would find too few units afterwards.
+// A release or a cancel without a response then preceded it, and would find too few units afterwards. So did a cancel that shows no expiry.
 func (current *importer) selectNextCall(calls []protocol.ImportedCall, isApplied []bool, first int) int {
 	call := &calls[first]
 	if call.Request.Operation != protocol.OperationRelease || call.Request.Quantity != 0 || call.Response == nil || call.IsUncertain() ||
@@ -170,7 +170,12 @@ func (current *importer) selectNextCall(calls []protocol.ImportedCall, isApplied
 	for index := first + 1; index < len(calls) && remaining > call.Response.Released; index++ {
 		request := &calls[index].Request
 		switch {
-		case isApplied[index] || !calls[index].IsUncertain():
+		case isApplied[index]:
+		case !calls[index].IsUncertain():
+			if response := calls[index].Response; request.Operation == protocol.OperationCancel && call.Response.Released == 0 && pool == "" &&
+				response != nil && response.Grant.State == protocol.StateReleased {
+				next = index
+			}
 		case request.Operation == protocol.OperationRelease && (pool == "" || request.Pool == pool) && cmp.Or(request.Quantity, remaining) <= remaining-call.Response.Released:
 			return index
 		case request.Operation == protocol.OperationCancel && call.Response.Released == 0 && !current.result.HasUnknownExpiry:

@@ -33,3 +33,14 @@ func TestRefusalProvesAnUnansweredReleaseThatAnotherScopeMayHaveSent(t *testing.
 	scenario.settle(makeSharedFile(lines...))
 	scenario.expectCode(protocol.CodeReleased, lostSite, confirm)
 }
+
+func TestEmptyReleaseThatIsListedBeforeItsCancelProvesNoExpiry(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 1, false)
+	hold := makeHold(scenario.MakeID(lostSite), 3, time.Hour)
+	holdLine, cancelLine := scenario.recordWrite(lostSite, hold), scenario.recordWrite(lostSite, makeCancel(hold.ID))
+	releaseLine := scenario.recordWrite(lostSite, makeRelease(hold.ID, "", 0))
+	scenario.replaceSite(lostSite)
+	scenario.settle(makeFile(holdLine, releaseLine, cancelLine))
+	scenario.expectCode(protocol.CodeCancelled, lostSite, protocol.Request{Operation: protocol.OperationConfirm, ID: hold.ID})
+}
