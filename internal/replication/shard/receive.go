@@ -126,6 +126,9 @@ func (r *replica) admitLeaderMessage(from group.MemberID, message *raftMessage) 
 		dataBytes += len(entry.Data)
 	}
 	if len(message.Entries) > 0 && !r.manager.hasSpaceForEntries(dataBytes) {
+		if !r.manager.isLogPausedForCheckpoint() {
+			r.spaceWaitUntil = r.manager.clock + stallTimeout
+		}
 		return false
 	}
 	// Refusing appends bounds the unapplied entries while the record store's disk is behind.

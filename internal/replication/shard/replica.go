@@ -2,6 +2,7 @@ package shard
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -55,6 +56,8 @@ type replica struct {
 	heartbeatIndex uint64
 	joined         joinedHistory
 	logAge         logAge
+	// spaceWaitUntil is the ReplicaManager.clock value until which the status reports entries that were refused for lack of space.
+	spaceWaitUntil time.Duration
 
 	election      election
 	returnBackoff returnBackoff

@@ -199,6 +199,11 @@ func (r *replica) isCommitStalled() bool {
 	return r.supervisor != nil && r.supervisor.stalledTicks >= int(stallTimeout/tickInterval)
 }
 
+// isWaitingForSpace reports whether a follower refuses its leader's entries or snapshot for lack of disk space.
+func (r *replica) isWaitingForSpace() bool {
+	return r.supervisor == nil && r.manager.clock < r.spaceWaitUntil || r.download != nil && r.download.isWaitingForSpace
+}
+
 func (r *replica) describeProblem() string {
 	last := r.raft.GetLast()
 	switch {
@@ -219,6 +224,8 @@ func (r *replica) describeProblem() string {
 		return r.describeFenceWait()
 	case r.recovery.Phase == recovery.PhasePolling || r.checkVouch() == nil:
 		return r.recovery.DescribeWait()
+	case r.isWaitingForSpace():
+		return fmt.Sprintf("waiting for disk space: available_bytes=%d; grow this node's disk", r.manager.space.availableBytes)
 	case r.download != nil:
 		return fmt.Sprintf("fetching a snapshot: record_bytes=%d so far", r.state.records.GetLength())
 	case r.recovery.Phase == recovery.PhaseCatchingUp:
