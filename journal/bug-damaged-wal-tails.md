@@ -32,5 +32,5 @@ Three tests that count syncs now expect two per flush, and the fixture of `TestW
 | Hand-overs that need a further election or over 3 s, with writes of up to 150 ms | 0 of 200 | 1 of 200 |
 | Median and longest of 40 failovers, with writes of up to 1 s | 9 s, 15 s | 10 s, 31 s |
 
-**Tests.** `TestDamageToTheLastFrameOfTwoWALsStopsTheShard` fails without the fix. `TestWALReportsZerosUpToItsEnd` now copies a replicated disk at each acknowledgement too.
+**Tests.** `TestDamageToTheLastFrameOfTwoWALsStopsTheShard` fails without the fix. `TestWALRepairsOrReportsZerosUpToItsEnd` now copies a replicated disk at each acknowledgement too.
 `TestPowerLossOfAllNodesDuringFlushesMarksNoDisk` shows that torn writes need no operator.
