@@ -13,4 +13,4 @@ a restored disk, which no node can tell.
 **Cost.** Two synced writes per commit in that mode. With three shards at 2,000 grants/s, in three alternating runs, the median wait went from
 1.18–1.58 ms to 1.50–2.04 ms. The p99 (2.9 to 5.3 ms in both) did not differ beyond the noise.
 
-**Tests.** `TestWALReportsZerosUpToItsEnd` copies the disk at the moment of each acknowledgement. It replaces the test that counted seals.
+**Tests.** `TestWALRepairsOrReportsZerosUpToItsEnd` copies the disk at the moment of each acknowledgement. It replaces the test that counted seals.
