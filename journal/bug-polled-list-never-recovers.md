@@ -15,4 +15,4 @@ Serving whichever scan ends next was rejected: if a scan takes over 1 s, its fig
 
 **Cost.** A list that used to be incomplete after 2 s now waits, for up to two scans at each level.
 
-**Tests.** `TestSlowScansDoNotOverlapAndAreComplete`, `TestSlowRefreshesOfManyPoolsDoNotOverlap`.
+**Test.** `TestSlowScansDoNotOverlapAndAreComplete`. That of the refreshes has since been deleted.
