@@ -8,7 +8,7 @@
 
 **Cost.** A deletion that was refused before, and has waited over 450 ms at that instant, gets one `503`.
 
-**Test.** `TestRefusedDeletionsUseBoundedMemory` fails without the bound.
+**Test.** One failed without the bound. It was deleted with these times, when [a key replaced the fence](bug-delayed-deletion.md#the-key-replaces-the-fence).
 
 The same reading suspected a false `pool_in_use` from an audit whose shards are read at different instants. There is none: each change of a shard's `allocated` changes the pool's,
 so if that is 0 throughout the call, every shard's figure is constant and the sum is 0.
