@@ -11,9 +11,10 @@ a proxy's readiness check failed too, since it gave up before nginx's 2 s connec
 `on-marked-down shutdown-sessions` was rejected: it closes callers' connections without repeating their requests, also on a node that is merely unready.
 
 **A bug that the fix spread.** The same model then had a pool deleted after its only `DELETE` got `409 pool_in_use`. The balancer had repeated the call, and the
-first copy ran when its node resumed. nginx had always done that, and HAProxy did with `response-timeout`. Neither repeats a deletion or a vouch now, so the caller
-gets a `502` or `504`, and knows that the outcome is open. `TestBalancersDoNotRepeatADeletion` shows it. A model that reviewed it then found that HAProxy kept the node's
-connection open after the caller had left, so the node could not drop the deletion. `option abortonclose` ends that (`TestAbandonedDeletionIsClosedAtItsNode`).
+first copy ran when its node resumed. nginx had always done that, and HAProxy did with `response-timeout`. The fix made neither repeat a deletion or a vouch, so the caller
+got a `502` or `504`, and knew that the outcome was open. A model that reviewed it then found that HAProxy kept the node's
+connection open after the caller had left, so the node could not drop the deletion. `option abortonclose` ends that.
+Since [deletions have a key](bug-delayed-deletion.md#the-key-replaces-the-fence), balancers may repeat them: `TestDeletionThatABalancerDeliversLateHasNoEffect`.
 
 **Cost.** A node that takes over 6 s causes up to two more copies of the request. A handshake that takes over 750 ms moves to another node.
 
