@@ -10,7 +10,7 @@ the node resumed, and the pool and its name were gone. By reading, a forced `DEL
 **Fix.** What distinguishes the old attempt is that its caller has left. A node reads a fence from the origin, checks that the caller is still connected, and sends the deletion
 with that fence. Every refusal advances the fence first. [The specification](../spec/adjustments.md#delayed-deletions) has the argument.
 The proxy at first checked its caller only once. A model that reviewed the fix showed that it then kept its attempt open, and even sent a new one, after the caller had left. It now polls
-the caller's socket, and closes its own (`TestDeletionEndsUpstreamWhenItsCallerLeaves`).
+the caller's socket, and closes its own.
 HAProxy needed `option abortonclose` for the same reason. A pool that does not exist is not fenced, or concurrent deletions of it would fail each other.
 
 | Option | Verdict |
@@ -31,19 +31,19 @@ A refusal advances the fence 500 ms after its request arrived, and a deletion us
 | Require a token from an earlier read | It fails every existing program, and an optional one protects none |
 
 The first version kept one age for all fences of a shard. A model that reviewed it showed that, at round trips of 300 ms, a job's refusals of other pools then kept empty pools from being deleted.
-Each deletion now has its own (`TestFenceIsNoOlderThanTheLastRefusalOrTheLeader`).
+Each deletion now has its own.
 
 **What remains.** The network, an intermediary or a paused virtual machine can deliver the first attempt *after* its retry, and without the close. Take two executions: in one the caller
 sends attempts 1 and 2, and attempt 1 is delayed. In the other it sends only attempt 2, gets `409`, empties the pool and sends a new `DELETE`, which must succeed. Every node receives
-the same bytes at the same times in both, so no rule can refuse one and serve the other. `TestKnownBugDeletionThatArrivesAfterTheRefusalOfItsRetry` shows it. The Go client, the proxy and the commands report such a retry as undecided.
-The kernel reports only when a connection's last bytes arrived, and only Linux does. A request that is pipelined behind a waiting `DELETE` therefore makes it look new:
-see `TestKnownBugDeletionKeepsItsArrivalTimeAfterLaterBytes`. The connection's previous read would be a safe bound, but would give `503` to a deletion on any idle connection after a refusal elsewhere. That was not built.
+the same bytes at the same times in both, so no rule can refuse one and serve the other. An expected failure showed it. The Go client, the proxy and the commands report such a retry as undecided.
+The kernel reports only when a connection's last bytes arrived, and only Linux does. A request that is pipelined behind a waiting `DELETE` therefore makes it look new.
+The connection's previous read would be a safe bound, but would give `503` to a deletion on any idle connection after a refusal elsewhere. That was not built.
 A creation needs none of this: its refusals are permanent.
 
 **Cost.** One more round trip to the origin for each deletion, and one record for each refusal. A `409`, and the `404` of a pool that never existed, take 0.5 s instead of about 20 ms. Of two racing deletions, one can get `503`. An unforced deletion's `409` now needs the origin's commit. A caller that closes
 its sending half before the response, as `nc -N` does, gets `408`. Every `DELETE` is now logged, also one that the audit refuses.
 
-**Tests.** `TestAbandonedDeletionIsNotSubmitted`, `TestDeletionThatArrivedBeforeARefusalHasNoEffect` and their neighbors in `httpapi`; `TestDelayedDeletionIsFencedByTheRefusalOfItsRetry` and `TestWaitingDeletionIsFencedByALaterRefusal` in the simulator.
+**Tests.** They were deleted with the fence.
 
 ## The key replaces the fence
 
@@ -61,7 +61,7 @@ existing programs. The fence, its second round trip, the kernel's arrival times,
 | A node's audit passes its refusal to the origin | Only the origin can order it with an attempt that is gathering units. That attempt checks again before it saves the tombstone |
 | The fence counts of format 5 are ignored | The upgrade stops every node, which ends the attempts that they counted |
 
-The tests are in `internal/testing/sim/deletion_key_test.go`.
+The tests are in `internal/testing/sim/deletion_key_test.go`, such as `TestDeletionThatArrivesAfterTheRefusalOfItsRetryHasNoEffect`.
 
 **Review (model-labelled).** Nine of ten mutants of the origin, the node, the proxy and the client failed a test, including that of the balancers. One that omits `force` from the saved key survived, and
 `TestRefusalOfAnUnforcedDeletionStopsNoForcedOne` now fails for it. On real processes, refusals with and without a key were replayed by a node and the proxy, after the pool was emptied and every node was killed.
