@@ -39,7 +39,7 @@ Models found these before the merge, by reading or with the prototype.
 | 7 | Refusals of carts and extensions were not saved | They are, and survive compaction | `TestRefusalOfACartIsSavedForItsItems`, `TestRefusedExtensionClosesItsIDToCarts`, `TestHeaderlessRefusalsHaveNoEventsAndOutliveTheirPool` |
 | 8 | Two priority orders could deadlock carts | [One order](one-priority-order.md) | `TestStarvedCartsDoNotDeadlock`, `TestNoCartStarvesDuringCut` |
 | 9 | A deletion frees ids, so `grant_not_found` proved nothing | The client [masks it again](bug-masked-final-refusal.md) | `TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent` |
-| 10 | `423` is not saved | Client and checkers treat it as undecided | The same, and `TestDelayedCopyOfARequestForAClosedPoolMayBeGranted` |
+| 10 | `423` is not saved | Client and checkers treat it as undecided | The same, and a test that was reversed when [such copies were rejected](bug-copy-applies-after-423.md) |
 | 11 | The fix for clock jumps ignored extensions | [Shard time](shard-time.md) | `TestBlockedExtensionIsJudgedByItsArrival`, `TestHoldsKeepTheirTTLAcrossFailoversRestartsAndClockJumps` |
 | 12 | A cart's item forgot its detached handoff | Its intent saves it | `TestCountOnlyHandoffOfACartItemSurvivesFailover`, `TestReturnedItemFreesTheSlotOfItsPool` |
 | 13 | Floors, purges and polls each knew one line's state | They cover both | `TestFloorSumKeepsEveryField`, `TestDeletionRemovesDetachedHandoffs`, `TestNoticesLeaveATombstoneUnchanged`, `TestSpareCountPollIncludesAnAddedSite` |
