@@ -18,4 +18,5 @@ Both need a parent's broker to learn its children's targets, which is a new mess
 
 **Tests.** `TestImportPlacesTheParentOfPlacedPools` and `TestPlanAncestorWeights`; for the open part, `TestKnownBugCutOffSiteSellsItsPlacedChild`.
 
-A second model reviewed the fix with real imports and a cut. A child without weights that a later file adds leaves its parent's derived weights in place.
+A second model reviewed the fix with real imports and a cut. A child without weights that a later file adds leaves its parent's derived weights in place, without a warning.
+On real processes a cut-off site then gave `503 rights_unreachable` for that child, and sold one that had weights. This is open, and has no test.
