@@ -8,7 +8,14 @@ Voter 1 reboots intact while 2 is down. Or 0 was paused, 1 and 2 committed, 2 st
 and the second execution has only one old disk, so it must lose nothing. Two reboots during a cut are the [restored volumes](bug-undetectable-losses.md), and end at the heal.
 `TestKnownBugRebootWhileAVoterIsDown` and `TestKnownBugTwoRebootsDuringACut` show them.
 
-If voter 2 has long been down, the stall is not necessary, and [a fence](bug-reboot-beside-an-absent-voter.md) now ends it where the shard has a witness.
+If voter 2 has long been down, 0 and 1 could record that it is absent. [Fences](bug-reboot-beside-an-absent-voter.md) did that, lost grants, and were reverted.
+
+Committing the absence instead moves the stall, by argument only. Voter 1 may skip voter 2 only if 2 can have helped to commit nothing, so until 2 has rejoined, every commit needs both 0 and 1.
+If 1 then dies and 2 returns with its proof, two intact voters wait, where today they serve. Letting 2 rejoin through the witnesses avoids that, but 1 must then read them after each
+reboot. That fails during a cut, and in a cluster of three nodes, and it lets one restored witness beside one restored voter lose data.
+
+A third option needs no new rule: demote the absent voter to a learner. It has the same cost, and a higher one. If 1 then loses its disk, the two voters have one log, so the shard
+needs a recovery and a settlement. Today it resumes once 2 returns. A site with a spare has none of this, since it replaces the absent voter after 15 s.
 
 ## A second failure during a replacement
 
@@ -32,7 +39,6 @@ Only two of four witnesses can save it. If the leader left it anyway, the former
 `bug_minority_of_witnesses` in `spec/membership.pml` forms a second group. Running nodes cannot stand in, because former voters know only the witnesses of the configuration.
 Exactly half would still meet every read quorum of four. But after the drain of one of those two, the two that had been down are a read quorum of the remaining three, where a majority tolerates one drain. So that was not built.
 
-The reboot no longer stops the shard, because the outgoing voter is [fenced](bug-reboot-beside-an-absent-voter.md) (`TestVoterRebootsWhileAReplacementWaitsForStoppedWitnesses`). A second voter that stays down still does.
 A drain removes the dead witnesses from that set (`TestDrainOfStoppedWitnessesEndsAReplacement`). `TestKnownBugReplacementWaitsForStoppedWitnesses` shows the stall.
 
 ## The only witness has a damaged WAL

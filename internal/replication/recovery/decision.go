@@ -47,9 +47,6 @@ func (s *State) isPollComplete() bool {
 	if failpoint.IsEnabled("poll_one_voter") {
 		haveAllResponded = len(s.Responses) > 0
 	}
-	if s.hasClaimedFence() {
-		return !s.HasRival && s.awaitEvidence()
-	}
 	// Proven voters that are a quorum hold every committed change, so the membership is not a former one.
 	if s.HasPolledQuorum(s.HasProof) {
 		if s.completesWitnessQuorum() {

@@ -1,14 +1,9 @@
 package recovery
 
-import (
-	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/group"
-)
+import "github.com/escrowd/escrowd/internal/replication/group"
 
 //go:generate go tool msgp -file format.go -io=false -tests=false
-//msgp:vartuple Evidence RecordPrefix PollResponse Fence Arbiter
-//msgp:replace topology.NodeID with:uint32
-//msgp:replace group.MemberID with:uint64
+//msgp:vartuple Evidence RecordPrefix PollResponse
 //msgp:replace Mark with:uint8
 //msgp:limit arrays:4096
 
@@ -51,25 +46,4 @@ type PollResponse struct {
 	Pending []group.Membership
 	// HasJoinedCreation distinguishes a log without entries from an empty disk.
 	HasJoinedCreation bool
-	// Fence is that of the poller's previous run, if the sender holds it. Only cluster version 9 has any.
-	Fence *Fence
-	// IsFenceHolder means that the poller is the Holder of the sender's fence.
-	IsFenceHolder bool
-}
-
-// Arbiter is a witness, with its token for a Fence.
-type Arbiter struct {
-	Node  topology.NodeID
-	Token uint64
-}
-
-// Fence is a voter's promise to ignore the Raft messages of Fenced until Holder or one of Arbiters has released its token. It is never modified.
-type Fence struct {
-	Fenced, Holder group.MemberID
-	HolderToken    uint64
-	Arbiters       []Arbiter
-	// These three are the voter's when the fence began.
-	MembershipVersion uint32
-	Term              uint64
-	Last              group.Position
 }

@@ -3,7 +3,6 @@
 package recovery
 
 import (
-	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -12,63 +11,6 @@ import (
 const (
 	z95d4eaf5limitArrays = 4096
 )
-
-// MarshalMsg implements msgp.Marshaler
-func (z Arbiter) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, uint32(z.Node))
-	o = msgp.AppendUint64(o, z.Token)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Arbiter) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Node")
-				return
-			}
-			z.Node = topology.NodeID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Token, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Token")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Arbiter) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size
-	return
-}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
@@ -188,173 +130,10 @@ func (z *Evidence) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Fence) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendUint64(o, uint64(z.Fenced))
-	o = msgp.AppendUint64(o, uint64(z.Holder))
-	o = msgp.AppendUint64(o, z.HolderToken)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Arbiters)))
-	for za0001 := range z.Arbiters {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, uint32(z.Arbiters[za0001].Node))
-		o = msgp.AppendUint64(o, z.Arbiters[za0001].Token)
-	}
-	o = msgp.AppendUint32(o, z.MembershipVersion)
-	o = msgp.AppendUint64(o, z.Term)
-	o, err = z.Last.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Last")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Fenced")
-				return
-			}
-			z.Fenced = group.MemberID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Holder")
-				return
-			}
-			z.Holder = group.MemberID(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HolderToken, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HolderToken")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Arbiters")
-			return
-		}
-		if zb0004 > z95d4eaf5limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Arbiters) >= int(zb0004) {
-			z.Arbiters = (z.Arbiters)[:zb0004]
-		} else {
-			z.Arbiters = make([]Arbiter, zb0004)
-		}
-		for za0001 := range z.Arbiters {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Arbiters", za0001)
-				return
-			}
-			for zb0005 > 0 {
-				{
-					var zb0006 uint32
-					zb0006, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Arbiters", za0001, "Node")
-						return
-					}
-					z.Arbiters[za0001].Node = topology.NodeID(zb0006)
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Arbiters[za0001].Token, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Arbiters", za0001, "Token")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MembershipVersion, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MembershipVersion")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Term")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Last.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Last")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Fence) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Arbiters) * (12 + msgp.Uint32Size + msgp.Uint64Size)) + msgp.Uint32Size + msgp.Uint64Size + z.Last.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *PollResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendUint64(o, z.Term)
 	o, err = z.Last.MarshalMsg(o)
@@ -382,16 +161,6 @@ func (z *PollResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasJoinedCreation)
-	if z.Fence == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Fence.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Fence")
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.IsFenceHolder)
 	return
 }
 
@@ -521,33 +290,6 @@ func (z *PollResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Fence = nil
-		} else {
-			if z.Fence == nil {
-				z.Fence = new(Fence)
-			}
-			bts, err = z.Fence.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Fence")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsFenceHolder, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsFenceHolder")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -565,12 +307,6 @@ func (z *PollResponse) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Last.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Evidence.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Pending {
 		s += z.Pending[za0001].Msgsize()
-	}
-	s += msgp.BoolSize
-	if z.Fence == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Fence.Msgsize()
 	}
 	s += msgp.BoolSize
 	return

@@ -83,11 +83,6 @@ type State struct {
 	// JoinedVoters have reported the same.
 	JoinedVoters []group.MemberID
 
-	// Fence is this run's, or nil. It is saved with the runs.
-	Fence *Fence
-	// AcceptedClaims holds the arbiters of the previous run's fence that have accepted this run's claim.
-	AcceptedClaims []Arbiter
-
 	// WitnessRecords holds the last response of each witness, in any round.
 	WitnessRecords map[topology.NodeID]Evidence
 

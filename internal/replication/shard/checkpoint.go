@@ -69,7 +69,7 @@ func (r *replica) captureCheckpoint(applied image, unapplied []raftnode.Entry) *
 		Log: logRecord{
 			Epoch: r.epoch, Sequence: r.sequence, HardState: r.raft.GetHardState(), Entries: unapplied,
 			Runs: r.recovery.Runs, IsUnwitnessed: r.recovery.IsUnwitnessed, WitnessedNodeCount: r.recovery.WitnessedNodeCount, DiskRunID: r.recovery.DiskRunID,
-			HasJoinedCreation: r.recovery.HasJoinedCreation, Fence: r.recovery.Fence,
+			HasJoinedCreation: r.recovery.HasJoinedCreation,
 		},
 	}
 }

@@ -39,12 +39,11 @@ type logRecord struct {
 	Newest *group.Membership
 	// Witnessed is set, with no other field, in a record that belongs to no replica.
 	Witnessed []witnessRecord
-	// These five are meaningful only beside Runs.
+	// These four are meaningful only beside Runs.
 	IsUnwitnessed      bool
 	WitnessedNodeCount int
 	DiskRunID          uint64
 	HasJoinedCreation  bool
-	Fence              *recovery.Fence
 }
 
 // witnessRecord is what a shard's leaders have reported to this node.

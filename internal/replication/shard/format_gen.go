@@ -256,8 +256,8 @@ func (z *image) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o, err = z.HardState.MarshalMsg(o)
@@ -299,15 +299,6 @@ func (z *logRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.WitnessedNodeCount)
 	o = msgp.AppendUint64(o, z.DiskRunID)
 	o = msgp.AppendBool(o, z.HasJoinedCreation)
-	if z.Fence == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Fence.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Fence")
-			return
-		}
-	}
 	return
 }
 
@@ -445,25 +436,6 @@ func (z *logRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Fence = nil
-		} else {
-			if z.Fence == nil {
-				z.Fence = new(recovery.Fence)
-			}
-			bts, err = z.Fence.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Fence")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -493,11 +465,6 @@ func (z *logRecord) Msgsize() (s int) {
 		s += z.Witnessed[za0002].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize
-	if z.Fence == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Fence.Msgsize()
-	}
 	return
 }
 

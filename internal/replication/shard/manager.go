@@ -137,8 +137,6 @@ func (m *ReplicaManager) routeEnvelope(from topology.NodeID, received *envelope)
 	case !m.isOfCurrentIncarnation(received) && received.Bootstrap == nil && !received.IsPing && !received.IsPong:
 	case received.Witness != nil:
 		m.receiveWitnessMessage(from, received.Shard, received.Witness)
-	case received.Arbiter != nil:
-		m.receiveArbiterMessage(from, received.Shard, received.Arbiter)
 	case received.Bootstrap != nil:
 		m.receiveBootstrapMessage(from, received.Bootstrap)
 	case from.GetSiteIndex() != m.config.Node.GetSiteIndex():

@@ -13,7 +13,7 @@ import (
 )
 
 //go:generate go tool msgp -file message.go -io=false -tests=false -unexported
-//msgp:vartuple envelope raftMessage followerHistory nodeHealth latencySummary witnessMessage bootstrapMessage creationState pollRequest fenceMessage chunkRequest chunk
+//msgp:vartuple envelope raftMessage followerHistory nodeHealth latencySummary witnessMessage bootstrapMessage creationState pollRequest chunkRequest chunk
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace group.MemberID with:uint64
 //msgp:replace raftnode.MessageType with:int32
@@ -50,10 +50,6 @@ type envelope struct {
 
 	// RecoveryNumber names the incarnation of Shard in the sender's configuration.
 	RecoveryNumber uint32
-
-	// Fence is between the owner of a fence and its holder, and Arbiter between the nodes of the owner and the arbiter.
-	// Both need cluster version 9.
-	Fence, Arbiter *fenceMessage
 }
 
 // raftMessage is a raftnode.Message with more fields. Two uses are this package's:
@@ -138,24 +134,6 @@ type pollRequest struct {
 	Newest group.Membership
 }
 
-type fenceOperation uint8
-
-const (
-	fenceRead fenceOperation = iota
-	fenceRelease
-	fenceClaim
-)
-
-// fenceMessage reads the receiver's current token, or releases or claims Token. The response has the token that was read, released or claimed.
-type fenceMessage struct {
-	IsResponse bool
-	Operation  fenceOperation
-	Token      uint64
-	// These two are set only in a read at the holder, and Fence only once it is durable.
-	AbsentVoter group.MemberID
-	Fence       *recovery.Fence
-}
-
 // chunkRequest asks for the bytes at Offset of the record log, or of an image if IsImage is set.
 type chunkRequest struct {
 	IsImage bool
@@ -206,7 +184,7 @@ func decodeEnvelopes(message []byte, visit func(*envelope)) error {
 
 func (e *envelope) validate() error {
 	switch {
-	case e.IsPing || e.IsPong || e.Bootstrap != nil || e.Arbiter != nil:
+	case e.IsPing || e.IsPong || e.Bootstrap != nil:
 		return nil
 	case e.Witness != nil:
 		return errors.Join(e.Witness.Evidence.Validate(), cmp.Or(e.Witness.Displaced, &recovery.Evidence{}).Validate())

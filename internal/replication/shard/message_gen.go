@@ -412,8 +412,8 @@ func (z creationState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendBool(o, z.IsPing)
 	o = msgp.AppendBool(o, z.IsPong)
 	if z.Witness == nil {
@@ -505,24 +505,6 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, z.RecoveryNumber)
-	if z.Fence == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Fence.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Fence")
-			return
-		}
-	}
-	if z.Arbiter == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Arbiter.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Arbiter")
-			return
-		}
-	}
 	return
 }
 
@@ -821,44 +803,6 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Fence = nil
-		} else {
-			if z.Fence == nil {
-				z.Fence = new(fenceMessage)
-			}
-			bts, err = z.Fence.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Fence")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Arbiter = nil
-		} else {
-			if z.Arbiter == nil {
-				z.Arbiter = new(fenceMessage)
-			}
-			bts, err = z.Arbiter.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Arbiter")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -916,156 +860,6 @@ func (z *envelope) Msgsize() (s int) {
 		s += z.FragmentRequest.Msgsize()
 	}
 	s += msgp.Uint32Size
-	if z.Fence == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Fence.Msgsize()
-	}
-	if z.Arbiter == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Arbiter.Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *fenceMessage) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendBool(o, z.IsResponse)
-	o = msgp.AppendUint8(o, uint8(z.Operation))
-	o = msgp.AppendUint64(o, z.Token)
-	o = msgp.AppendUint64(o, uint64(z.AbsentVoter))
-	if z.Fence == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Fence.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Fence")
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *fenceMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.IsResponse, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsResponse")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Operation")
-				return
-			}
-			z.Operation = fenceOperation(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Token, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Token")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AbsentVoter")
-				return
-			}
-			z.AbsentVoter = group.MemberID(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Fence = nil
-		} else {
-			if z.Fence == nil {
-				z.Fence = new(recovery.Fence)
-			}
-			bts, err = z.Fence.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Fence")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *fenceMessage) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
-	if z.Fence == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Fence.Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z fenceOperation) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *fenceOperation) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = fenceOperation(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z fenceOperation) Msgsize() (s int) {
-	s = msgp.Uint8Size
 	return
 }
 

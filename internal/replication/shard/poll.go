@@ -79,8 +79,7 @@ func (r *replica) sendWitnessRequest(to topology.NodeID, request witnessMessage)
 
 // respondToPoll describes the log in memory, once that is durable. A leader thus reports, and keeps, every
 // entry that the poller may have acknowledged before its restart.
-func (r *replica) respondToPoll(poll *envelope) {
-	request := poll.PollRequest
+func (r *replica) respondToPoll(from group.MemberID, request *pollRequest) {
 	if r.recovery.Phase <= recovery.PhaseActive && !failpoint.IsEnabled("responder_ignores_pollers_membership") {
 		if r.learnEvidence(recovery.Evidence{Membership: request.Newest}); r.recovery.Phase == recovery.PhaseRetiring {
 			return
@@ -89,12 +88,12 @@ func (r *replica) respondToPoll(poll *envelope) {
 			r.writeLogRecord(nil)
 		}
 	}
-	response := &envelope{To: poll.From, PollResponse: &recovery.PollResponse{
+	response := &envelope{To: from, PollResponse: &recovery.PollResponse{
 		Nonce:         request.Nonce,
 		Term:          r.raft.GetTerm(),
 		Last:          r.raft.GetLast(),
 		IsVoter:       r.state.membership.HasVoter(r.id),
-		IsProven:      r.recovery.IsProven && !r.isFenced(poll.From),
+		IsProven:      r.recovery.IsProven,
 		Mark:          r.recovery.GetMark(),
 		IsHalted:      r.recovery.IsHalted(),
 		HasPassedPoll: r.recovery.Phase == recovery.PhaseCatchingUp || r.recovery.Phase == recovery.PhaseActive,
@@ -103,8 +102,6 @@ func (r *replica) respondToPoll(poll *envelope) {
 		Pending:       r.listPendingMemberships(),
 
 		HasJoinedCreation: r.recovery.HasJoinedCreation,
-		Fence:             r.offerHeldFence(poll),
-		IsFenceHolder:     r.recovery.Fence != nil && r.recovery.Fence.Holder == poll.From,
 	}}
 	if failpoint.IsEnabled("poll_response_before_fsync") {
 		r.sendEnvelope(response)
@@ -119,8 +116,7 @@ func (r *replica) receivePollResponse(received *envelope) {
 		return
 	}
 	result := recovery.PollResult{PollResponse: response, ReceivedAt: r.manager.clock}
-	// The owner of a fence may have had a later run, which skipped the fenced voter. Only the holder's disk knows of that.
-	if response.IsProven && !r.isFenced(received.From) && (!response.IsFenceHolder || r.recovery.HasLog(r.id)) {
+	if response.IsProven {
 		result.ProvenRunID = received.RunID
 	}
 	if r.recovery.Phase != recovery.PhaseActive {
@@ -128,9 +124,6 @@ func (r *replica) receivePollResponse(received *envelope) {
 	}
 	r.recordJoinedVoter(received.From, response)
 	r.learnEvidence(response.Evidence)
-	if fence := r.recovery.FindOfferedFence(); fence != nil {
-		r.sendArbiterRequests(r.recovery.ListUnclaimedArbiters(fence), fenceClaim)
-	}
 	r.completePollRound()
 }
 

@@ -25,26 +25,21 @@ func (r *replica) receiveEnvelope(received *envelope) {
 	}
 	r.learnRuns(r.listReportedRuns(received))
 	r.recordWitnessed(received.WitnessedNodeCount)
-	r.recordPresence(received.From)
 	switch {
 	case r.isSuperseded(received) && received.PollRequest == nil:
 		// The sender may be a paused process whose node has since recovered elsewhere. Its next poll tells it so.
 	case received.Raft != nil:
-		if r.raft.IsRunning() && received.To == r.id && !r.isFenced(received.From) && r.assembleAppend(received.From, received.Raft) {
+		if r.raft.IsRunning() && received.To == r.id && r.assembleAppend(received.From, received.Raft) {
 			r.receiveRaftMessage(received)
 		}
 	case received.PollRequest != nil:
-		r.respondToPoll(received)
+		r.respondToPoll(received.From, received.PollRequest)
 		if uint64(received.From) == r.raft.GetHardState().Vote {
 			r.cancelBackoff() // The candidate has restarted or timed out.
 		}
 	case received.To != r.id || r.recovery.Phase == recovery.PhaseRemoved:
 	case received.PollResponse != nil:
 		r.receivePollResponse(received)
-	case received.Fence != nil && received.Fence.IsResponse:
-		r.receiveHolderResponse(received.From, received.Fence)
-	case received.Fence != nil:
-		r.serveFenceRequest(received)
 	case received.ChunkRequest != nil && r.supervisor != nil:
 		r.supervisor.recordChunkRequest(received.From, received.ChunkRequest)
 		r.manager.setError(r.manager.wrapShardError(r.shard, r.supervisor.serveChunk(received.From, received.ChunkRequest)))

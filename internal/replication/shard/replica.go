@@ -62,7 +62,6 @@ type replica struct {
 	election      election
 	returnBackoff returnBackoff
 	recovery      recovery.State
-	fencing       fencing
 	supervisor    *supervisor // Not nil while role is raftnode.Leader.
 	leadership    *Leadership
 	download      *download
@@ -180,9 +179,6 @@ func (r *replica) runTimers(isTick bool) {
 	}
 	if isTick && r.supervisor != nil {
 		r.supervisor.handleTick()
-	}
-	if isTick {
-		r.advanceFence()
 	}
 	if r.download != nil {
 		r.advanceDownload()

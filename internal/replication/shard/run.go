@@ -17,7 +17,6 @@ import (
 // beginRun discards the proof, if there is one, and starts a run that is later than previousID.
 func (r *replica) beginRun(previousID uint64) {
 	r.recovery.IsProven, r.recovery.VouchDeadline, r.watermark = false, 0, watermark{}
-	r.recovery.Fence, r.recovery.AcceptedClaims, r.fencing = nil, nil, fencing{}
 	r.recovery.RunID = (previousID>>32+1)<<32 | uint64(r.manager.config.Random.Uint32())
 	r.mergeRuns(group.Run{Member: r.id, ID: r.recovery.RunID})
 	r.beginPollRound()

@@ -128,7 +128,7 @@ func (r *replica) writeLogRecord(entries []raftnode.Entry) {
 	if r.hasUnsavedMembers {
 		record.Runs, record.Newest, r.hasUnsavedMembers = r.recovery.Runs, &r.recovery.Newest, false
 		record.IsUnwitnessed, record.WitnessedNodeCount, record.DiskRunID = r.recovery.IsUnwitnessed, r.recovery.WitnessedNodeCount, r.recovery.DiskRunID
-		record.HasJoinedCreation, record.Fence = r.recovery.HasJoinedCreation, r.recovery.Fence
+		record.HasJoinedCreation = r.recovery.HasJoinedCreation
 	}
 	r.writtenOffset = r.manager.log.appendRecord(&record)
 	r.deferWatermark()

@@ -220,8 +220,6 @@ func (r *replica) describeProblem() string {
 		return fmt.Sprintf("stalled: this leader has committed nothing for timeout=%v; check its followers", stallTimeout)
 	case r.recovery.IsHalted():
 		return r.recovery.DescribeHalt()
-	case r.isBlockedByFence():
-		return r.describeFenceWait()
 	case r.recovery.Phase == recovery.PhasePolling || r.checkVouch() == nil:
 		return r.recovery.DescribeWait()
 	case r.isWaitingForSpace():

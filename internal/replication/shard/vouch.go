@@ -19,11 +19,7 @@ func (m *ReplicaManager) Vouch(shard topology.ShardID) error {
 		return m.wrapShardError(shard, err)
 	}
 	r.logger.Warn("an operator vouched for this disk", "problem", r.describeProblem())
-	if r.isBlockedByFence() {
-		r.setFence(nil)
-	}
 	switch {
-	case !r.recovery.IsWaiting(): // The vouch was only for the fence.
 	case !r.recovery.IsRunUnannounced():
 		r.adoptResponses(r.recovery.FindLongestLog(r.recovery.IsResponding))
 	case r.recovery.VouchDeadline == 0:
@@ -54,9 +50,6 @@ func (r *replica) completeVouch() {
 func (r *replica) checkVouch() error {
 	if r.recovery.IsWaiting() && r.manager.isDiskStalled() {
 		return fmt.Errorf("the disk has completed no write for timeout=%v", stallTimeout)
-	}
-	if r.isBlockedByFence() {
-		return nil
 	}
 	return r.recovery.CheckVouch()
 }

@@ -102,7 +102,7 @@ func (r *replica) replayRecord(record *logRecord) error {
 	}
 	if len(record.Runs) > 0 {
 		r.recovery.Runs, r.recovery.IsUnwitnessed, r.recovery.WitnessedNodeCount = record.Runs, record.IsUnwitnessed, record.WitnessedNodeCount
-		r.recovery.DiskRunID, r.recovery.HasJoinedCreation, r.recovery.Fence = record.DiskRunID, record.HasJoinedCreation, record.Fence
+		r.recovery.DiskRunID, r.recovery.HasJoinedCreation = record.DiskRunID, record.HasJoinedCreation
 	}
 	r.raft.Replay(record.HardState, record.Entries)
 	if r.state.records == nil {

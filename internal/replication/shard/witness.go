@@ -18,9 +18,6 @@ type witness struct {
 
 	acceptedReports map[topology.ShardID]acceptedReport
 
-	// registers holds this node's decisions as an arbiter: see fence_arbiter.go.
-	registers map[registerKey]*tokenRegister
-
 	responses  []deferredWitnessResponse
 	watermarks []deferredWitnessWatermark
 
@@ -140,9 +137,6 @@ func (m *ReplicaManager) serveWitnessRequest(from topology.NodeID, shard topolog
 	if request.Displaced != nil && record.Displaced != nil && request.Displaced.GetPoint() == record.Displaced.GetPoint() {
 		record.Displaced = nil
 		m.replaceWitnessRecord(record)
-	}
-	if len(request.VouchedRuns) > 0 {
-		delete(m.witness.registers, registerKey{shard, from}) // The vouch may skip the holder of a fence, which the new run does not obey.
 	}
 	if merged, hasChanged := record.VouchedRuns.Merge(request.VouchedRuns, &record.Evidence.Membership); hasChanged {
 		record.Shard, record.VouchedRuns = shard, merged
