@@ -27,3 +27,6 @@ Without a leader until 1 s after `expires_at`, the confirm got `503` and its rep
 **Test.** `TestOnlyTimelyCompletionsSurviveALostQuorum` failed before, on 16 of 24 seeds.
 
 **Still open.** If the receiving node is paused or killed as well, no running process knows that the confirm was timely. The same holds after 2 minutes. `TestKnownBugTimelyConfirmAtAPausedNodeIsLate` shows the first.
+
+A second model reviewed the longer outages on real processes, and fixed [a confirm of a reused id](bug-detached-confirm-of-reused-id.md) and [a second stall](bug-second-stall-ends-grace.md). With 16,000 confirms kept,
+a node used 8% of a core and 72 MiB, and all succeeded. Overdue holds stay allocated during the grace period, so a buyer can get `sold_out` beside them.

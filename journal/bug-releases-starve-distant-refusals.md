@@ -14,3 +14,5 @@ So it invalidated, 50 times a second, and those invalidations overlapped.
 **Cost.** A release that finds no match there exceeds its 310 ms by an invalidation. That was not measured.
 
 **Test.** The test now has 24 seeds, of which two failed before. Of 300 seeds one still fails, on the first 0.75 s of its load.
+
+A second model reviewed the fix by reading, and found no bug.

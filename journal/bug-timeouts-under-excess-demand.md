@@ -47,3 +47,5 @@ in flight in turn. On round trips above 300 ms a pause therefore also postpones 
 
 **Test.** `TestExcessDemandOnSlowLinksIsDecided` failed before. It covers 330 to 500 ms, and `TestBacklogOfReleasesKeepsNoUnitsInFlight` the load with decreases. From 500 ms on the pause no longer grows, because the postponed calls would time out themselves.
 `TestKnownBugExcessDemandOnVerySlowLinksIsDecided` shows what remains.
+
+A second model reviewed the last fix, and found no bug in it by reading, or under random faults on real processes with round trips of 60 and 350 ms.

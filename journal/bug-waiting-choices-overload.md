@@ -27,3 +27,5 @@ A model that tested the core found that choices among 32 rows, at 2,500 a second
 **Failed attempt:** Queueing during congestion too, with a new evaluation every 250 ms, left 6% decided in two runs, with thousands of timeouts. The likely cause is the CPU time of each evaluation, which was not profiled.
 
 An idle cluster also sheds the queue if a transfer takes over 750 ms. `TestKnownBugBurstOfCartsIsShedOnSlowLinks` shows that. The lasting overload needs real CPU costs, and has no test.
+
+A second model reviewed the queue by reading, and found no bug. It restored the check that the repeat of a shed call is granted.
