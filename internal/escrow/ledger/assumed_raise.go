@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 
@@ -51,19 +50,6 @@ func (pool *Pool) MayHaveLostMint(claimedAfterRecovery uint32) (bool, error) {
 		_, err = saleAtCreation.UnmarshalMsg(body)
 	}
 	return saleAtCreation.RecoveryNumber < saleNumber, err
-}
-
-// hasInheritedAssumedSale reports whether the calls of this import have followed the last assumed sale.
-func (current *importer) hasInheritedAssumedSale() bool {
-	return current.getAssumedSale().RecoveryNumber < current.GetRecoveryNumber(current.placement.Shard)
-}
-
-// mayRepeatLostMint is MayHaveLostMint for an import. A dry run can lack the import of the pool's creation, which marks it as a later one.
-func (current *importer) mayRepeatLostMint(request *protocol.Request) (bool, error) {
-	if found, err := current.HasCreation(request.Pool); err != nil || !found && current.hasInheritedAssumedSale() {
-		return false, err
-	}
-	return current.openPool(request.Pool).MayHaveLostMint(cmp.Or(request.Query, &protocol.Query{}).ClaimedAfterRecovery)
 }
 
 // RaiseForOperator mints a claim, and grants its units to a new id of the operator. Neither the free units nor the count

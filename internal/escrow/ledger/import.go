@@ -292,7 +292,7 @@ func (current *importer) importCreation(request *protocol.Request) (isAdded bool
 		pool.AdjustLimit(request.Quantity)
 		pool.SaveLimitRecord()
 		pool.SaveCreationEvent()
-		if current.hasInheritedAssumedSale() {
+		if current.getAssumedSale().RecoveryNumber < current.GetRecoveryNumber(current.placement.Shard) { // The sale is inherited, so it preceded the creation.
 			pool.MarkAsLaterPool()
 		}
 	})
@@ -334,7 +334,7 @@ func (current *importer) importIncrease(request *protocol.Request) (isAdded bool
 }
 
 func (current *importer) mintRaise(request *protocol.Request) (isAdded bool, err error) {
-	mayBeLost, err := current.mayRepeatLostMint(request)
+	mayBeLost, err := current.openPool(request.Pool).MayHaveLostMint(cmp.Or(request.Query, &protocol.Query{}).ClaimedAfterRecovery)
 	current.changePools([]Item{{Pool: request.Pool}}, func() {
 		if pool := current.GetPool(request.Pool); mayBeLost && !pool.IsDeleted() {
 			current.result.OperatorGrants = []protocol.OperatorGrant{pool.RaiseForOperator(request, current.result.Claim)}

@@ -49,6 +49,12 @@ func (s *settlement) matchClaims(imports []*plannedImport) error {
 			parts[1][index].Calls[0].Request.Query = &protocol.Query{Claim: source.result.Claim, ClaimedAfterRecovery: source.result.ClaimedAfterRecovery}
 		}
 	}
+	for _, mint := range mints {
+		// A lost pool is younger than any inherited assumed sale. A dry run shows that only to the request that creates it.
+		if request := &mint.Calls[0].Request; !s.getPool(request.Pool).hasCreation {
+			request.Query.ClaimedAfterRecovery = max(request.Query.ClaimedAfterRecovery, s.Cluster.GetRecoveryNumber(mint.shard)-1)
+		}
+	}
 	return nil
 }
 

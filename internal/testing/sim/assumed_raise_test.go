@@ -116,17 +116,20 @@ func TestLostRaiseOfALostPoolStaysOnSaleAfterAnAssumedSale(t *testing.T) {
 	scenario.RunFor(witnessDelay)
 	restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
 	lines := []disaster.RecordedCall{scenario.recordWrite(0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: "later", Quantity: 10})}
-	for index := range 1500 { // The dry run then has the creation and the raise in different requests.
-		lines = append(lines, makeLine(makeCancel(fmt.Sprintf("%0200d", index)), nil))
+	for index := range 1500 { // The dry run then has the creation and the raises in different requests.
+		lines = append(lines, makeLine(makeCancel(fmt.Sprintf("@s0/%d:%0200d", scenario.cluster.GetOrigin("later").GetIndex(), index)), nil))
 	}
-	raise := makeAdjustment("listed", 4)
+	raise := makeAdjustment("", 2)
 	raise.Pool = "later"
-	lines = append(lines, scenario.recordWrite(0, raise), scenario.recordWrite(0, makePoolGrant("order", "later", 14)))
+	for _, raise.ID = range []string{"first", "second"} {
+		lines = append(lines, scenario.recordWrite(0, raise))
+	}
+	lines = append(lines, scenario.recordWrite(0, makePoolGrant("order", "later", 14)))
 	scenario.rollBackSite(restoreDisks)
 	scenario.settle(makeFile(lines...))
 	raise.ID = "new"
 	scenario.expectCode(protocol.CodeOK, 0, raise)
-	scenario.expectLimitAndUnallocated("later", 18, 4)
+	scenario.expectLimitAndUnallocated("later", 16, 2)
 }
 
 // The raise is the runbook's remedy for the oversold pool, but its units go to the operator.
