@@ -39,7 +39,7 @@ While a voter is absent, each of the others sends five small requests a second t
 
 **Why it was reverted.** A second model found two losses, also on real processes: [during a swap](bug-fence-skips-the-incoming-voter.md) and [after a vouch](bug-vouch-leaves-a-fence-claimable.md).
 A third was to end the rest of the latter, by refusing a vouch for a fence's owner that reaches neither the holder nor an arbiter. It found that the owner need not know of its fence: a snapshot from before the fence
-can have every commit, so a vouch for it is true. Voters 1 and 2 then grant, and a second restore of 1 loses that grant. The release keeps it.
+can have every commit, so a vouch for it is true. Voters 1 and 2 then grant, and a second restore of 1 loses that grant: it read `404` in two of two runs on real processes. The release keeps it, and so does the code after the revert.
 
 To be safe, a vouch that skips a voter would have to reach every node that might be an arbiter. That removes the vouch for a site that is cut off, or has lost a witness for good, which is worse than the stall that fences end.
 Another attempt must first solve this: **a vouch lets two voters commit without the knowledge of any other node.**
