@@ -39,6 +39,8 @@ type transportSet struct {
 	calls, exports *http.Transport
 	// events has no limit, since each long poll keeps a connection, and one that waited for another would get its events late.
 	events *http.Transport
+	// batches has no limit beyond maxBatchesPerLink, or the blocked batches of several classes would take every connection.
+	batches *http.Transport
 	// probes has its own connections, so that a probe never waits for a call to free one.
 	probes *http.Transport
 }
@@ -60,7 +62,7 @@ func newTransportSet(config *tls.Config) *transportSet {
 	events.MaxConnsPerHost, events.MaxIdleConnsPerHost = 0, maxIdleEventConnections
 	exports := transport.Clone()
 	exports.DialContext = (&net.Dialer{Timeout: nodeConnectionTimeout, Control: limitReceiveBuffer}).DialContext
-	return &transportSet{tlsConfig: config, calls: transport, events: events, exports: exports, probes: transport.Clone()}
+	return &transportSet{tlsConfig: config, calls: transport, events: events, batches: events.Clone(), exports: exports, probes: transport.Clone()}
 }
 
 // limitReceiveBuffer must precede the TCP handshake, or the kernel drops data inside the window that it has advertised.
@@ -81,6 +83,8 @@ func (pool *ConnectionPool) sendRequest(request *http.Request) (*http.Response, 
 		sender.Transport = transports.exports
 	} else if strings.HasSuffix(request.URL.EscapedPath(), eventsPath) {
 		sender.Transport = transports.events
+	} else if strings.HasSuffix(request.URL.EscapedPath(), batchPath) {
+		sender.Transport = transports.batches
 	}
 	return sender.Do(request.WithContext(pool.measureRoundTrip(pool.measureHandshakes(request.Context()))))
 }
@@ -128,6 +132,7 @@ func (transports *transportSet) closeIdleConnections() {
 	transports.calls.CloseIdleConnections()
 	transports.exports.CloseIdleConnections()
 	transports.events.CloseIdleConnections()
+	transports.batches.CloseIdleConnections()
 	transports.probes.CloseIdleConnections()
 }
 

@@ -16,6 +16,7 @@ import (
 
 // Behind a proxy that does not support WebSocket, a link sends its calls as streamed POST /v1/batch.
 const (
+	batchPath = "/v1/batch"
 	// maxBatchesPerLink bounds the connections for each batchClass, each of which stays busy until its slowest item is decided.
 	maxBatchesPerLink = 16
 	maxBatchItems     = 1000
@@ -135,7 +136,7 @@ func (batch *sentBatch) exchangeBody(body []byte) error {
 	defer responseTimer.Stop()
 	// Heartbeats continue while the node's event loop is blocked: see closeIfStalled.
 	defer time.AfterFunc(timing.NodeCallTimeout+2*responseTimeout, cancel).Stop()
-	response, err := link.client.sendChecked(ctx, http.MethodPost, link.url+"/v1/batch", contentTypeJSONLines, nil, body)
+	response, err := link.client.sendChecked(ctx, http.MethodPost, link.url+batchPath, contentTypeJSONLines, nil, body)
 	if err != nil {
 		return err
 	}

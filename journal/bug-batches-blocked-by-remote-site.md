@@ -10,4 +10,7 @@
 
 **Tests.** `TestBatchesOfAnUnresponsiveSiteBlockNoOtherSite` and `TestBatchesThatWaitForAnOffSiteCopyBlockNoLocalWrite`.
 
+A second model reviewed this, and found that all batches still shared 96 connections, which two blocked classes on three links fill. Through a real proxy, a local grant took 0.6 s at the start of a cut, and now 0.04 s.
+Batches now have their own connections, limited only per link and class (`TestBlockedBatchesOfSeveralClassesBlockNoLocalWrite`).
+
 **Cost.** With ids of several sites, there are more connections and smaller batches. The shards of one site still share theirs.
