@@ -99,6 +99,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	}
 	client.background.Go(func() { client.runTicker(config.Site == "") })
 	client.background.Go(client.refreshLayout)
+	client.background.Go(client.verifyRoundTrip)
 	return client, nil
 }
 

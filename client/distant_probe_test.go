@@ -4,8 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/http/httptrace"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,4 +72,31 @@ func checkProbeAfterHandshake(t *testing.T, handshakeDuration, callTimeout time.
 		}
 		time.Sleep(handshakeDuration)
 	})
+}
+
+func TestOneSlowResponseIsNotTakenForTheRoundTrip(t *testing.T) {
+	t.Parallel()
+	const firstDelay = 900 * time.Millisecond
+	var delayOnce sync.Once
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Upgrade") != "" {
+			<-request.Context().Done() // A refused upgrade would cause another read of the layout.
+			return
+		}
+		delayOnce.Do(func() { time.Sleep(firstDelay) })
+		writer.Header().Set("Content-Type", contentTypeJSON)
+		_, _ = io.WriteString(writer, `{"node":"fra-0","sites":[{"name":"fra","shard_count":1}],"nodes":[{"name":"fra-0","site":"fra","url":"http://`+request.Host+`"}]}`)
+	}))
+	defer server.Close()
+	client, err := Connect(t.Context(), Config{Endpoints: []string{server.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	// The next read of the layout, which also corrects the sample, comes after layoutInterval/2 or later.
+	for deadline := time.Now().Add(layoutInterval/2 - time.Second); client.connections.scaleTimeout(0) >= 2*firstDelay; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("got timeout=%v after one response with firstDelay=%v, expected a shorter one", client.connections.scaleTimeout(0), firstDelay)
+		}
+	}
 }

@@ -39,6 +39,14 @@ func (client *Client) startProbes(ctx context.Context, baseURL string, waitTime 
 	return stop
 }
 
+// verifyRoundTrip takes a second sample if the first would raise the timeouts. One slow response would otherwise delay
+// failovers until the next read of the layout.
+func (client *Client) verifyRoundTrip() {
+	if timeout := client.connections.scaleTimeout(minResponseTimeout); timeout > minResponseTimeout {
+		_ = client.probeNode(client.connections.measureRoundTrip(client.lifetime), client.httpTarget.Load().url, timeout) // The first sample remains.
+	}
+}
+
 // shareProbe joins the probe in progress, which outlasts its callers. One for each call would need a connection, and close
 // it when the call ends. Their TLS handshakes would then slow the calls further.
 func (client *Client) shareProbe(baseURL string, timeout time.Duration) error {

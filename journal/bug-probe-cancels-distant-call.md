@@ -23,3 +23,8 @@ The allowance is now at most twice the timeout, and abandoned dials do not count
 **Cost.** Beyond a round trip of 250 ms, a paused node is noticed after twice that.
 
 **Test.** `TestRefusalsOfADistantNodeAreNotMasked` uses a proxy with a delay of 800 ms, and failed for both calls. It replaces an expected failure whose client had never had a response, and so could not tell distance from a pause.
+
+## One slow response passed for the round trip
+
+A second model reviewed that fix, and paused a node for 0.9 s while a client connected. A grant at a leader that was paused next took 1.85 s instead of 0.33 s, because the only sample stood until the next read of the layout.
+A first sample that would raise a timeout is now followed by a probe, and the grant takes 0.32 s. `TestOneSlowResponseIsNotTakenForTheRoundTrip` fails without that.
