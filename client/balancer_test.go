@@ -137,15 +137,6 @@ func TestBatchesThatWaitForAnOffSiteCopyBlockNoLocalWrite(t *testing.T) {
 	})
 }
 
-// The three classes have 16 batches on each of three links, more than the 96 connections of pool calls.
-func TestBlockedBatchesOfSeveralClassesBlockNoLocalWrite(t *testing.T) {
-	checkGrantBesideBlockedBatches(t, func(fixture *fixture, index int) {
-		site := []string{"fra", "nyc", "nyc"}[index/3%3]
-		durability := []client.Durability{client.DurabilityRemote, client.DurabilityRemote, client.DurabilityLocal}[index/3%3]
-		_, _ = fixture.client.ConfirmWithDurability(t.Context(), fmt.Sprintf("@%s/%d:%d", site, index%3, index), durability)
-	})
-}
-
 func checkGrantBesideBlockedBatches(t *testing.T, sendBlockedCall func(fixture *fixture, index int)) {
 	t.Parallel()
 	fixture := startFixture(t, noNode, func(_ topology.NodeID, request protocol.Request) protocol.Response {

@@ -79,11 +79,12 @@ func (pool *ConnectionPool) sendRequest(request *http.Request) (*http.Response, 
 	transports := pool.current.Load()
 	// Following a redirect would turn a write into a GET, whose success says nothing about the write.
 	sender := http.Client{Transport: transports.calls, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	if request.Method == http.MethodGet && strings.HasSuffix(request.URL.EscapedPath(), exportSuffix) {
+	switch path := request.URL.EscapedPath(); {
+	case request.Method == http.MethodGet && strings.HasSuffix(path, exportSuffix):
 		sender.Transport = transports.exports
-	} else if strings.HasSuffix(request.URL.EscapedPath(), eventsPath) {
+	case strings.HasSuffix(path, eventsPath):
 		sender.Transport = transports.events
-	} else if strings.HasSuffix(request.URL.EscapedPath(), batchPath) {
+	case strings.HasSuffix(path, batchPath):
 		sender.Transport = transports.batches
 	}
 	return sender.Do(request.WithContext(pool.measureRoundTrip(pool.measureHandshakes(request.Context()))))

@@ -11,6 +11,6 @@
 **Tests.** `TestBatchesOfAnUnresponsiveSiteBlockNoOtherSite` and `TestBatchesThatWaitForAnOffSiteCopyBlockNoLocalWrite`.
 
 A second model reviewed this, and found that all batches still shared 96 connections, which two blocked classes on three links fill. Through a real proxy, a local grant took 0.6 s at the start of a cut, and now 0.04 s.
-Batches now have their own connections, limited only per link and class (`TestBlockedBatchesOfSeveralClassesBlockNoLocalWrite`).
+Batches now have their own connections, limited only per link and class (`TestBlockedBatchesDelayNoOtherBatch`). A first test, with a time limit on a grant, failed on a saturated core and was replaced.
 
 **Cost.** With ids of several sites, there are more connections and smaller batches. The shards of one site still share theirs.
