@@ -15,3 +15,5 @@ Beginning at the start of the poll was rejected: the timeout could expire during
 **Test.** `TestOutgoingVoterWaitsForOneWitnessTimeout` fails without the fix.
 
 A second model reviewed this by reading, saw the test fail without the fix, and found no defect.
+
+A second model reviewed the fix by reading, and saw its test fail without it.

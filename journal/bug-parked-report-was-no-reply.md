@@ -28,3 +28,5 @@ the latest round trip would do so after every overload. No call of 8 seeds each 
 A node that has just started has measured nothing, so a distant site looks exactly like one that is cut off, which must be reported after 1 s. About 3% of its calls in 30 s failed
 (`TestKnownBugFirstCallsOfARestartedNodeFailOnSlowLinks`). Every starting node could query every site, which was not tried.
 At 1,400 ms about half of the calls got `503 timeout`, probably because the round trips of a lease exceed the call's timeout.
+
+A second model reviewed the wait for a round trip on real processes. With 80 ms, a cut was reported within 0.95 s, also after the whole site had been paused.

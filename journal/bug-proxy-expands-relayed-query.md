@@ -12,3 +12,5 @@ The proxy's own headers can be longer than the caller's, so a request just below
 **Cost.** A connection's read buffer grows from 16 to 17 KiB.
 
 **Tests.** `TestRelayedQueryIsEquivalentAndNoLonger`, and `TestProxyHasTheHeaderLimitOfANode`, which was an expected failure.
+
+A second model reviewed this on real processes. The limits are exact: 16 KiB, or 17 KiB for any caller that sends `Via`.

@@ -14,3 +14,5 @@
 the proxy passes them on to a caller that asks, and each restarts the command's timeout. A plain HTTP caller gets none, so a balancer can still cut its export.
 
 **Tests:** `TestExportRespondsBeforeItsFirstLine`, and `TestExportContinuesBetweenDistantMatches`, which was an expected failure.
+
+A second model reviewed this on real processes: commands, proxies and nodes of both releases, nginx and HAProxy. Matches 3 s apart passed a 1 s timeout, and a paused or killed node still ended the export with exit code 4.

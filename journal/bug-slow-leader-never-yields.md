@@ -23,3 +23,5 @@ The same model gave every disk a random 0 to 400 or 800 ms per write, under spar
 The ten runs now have none at 400, 800 or 1,500 ms. At 150 ms one yield remained, after the disks were fast again. This was not repeated on real processes.
 
 **Test.** `TestEquallySlowDisksCauseNoYieldUnderSparseLoad` is the former expected failure.
+
+A second model reviewed this in the simulator. A single slow leader yielded at the same time in 15 cases with and without the new field, which an earlier release does not send.
