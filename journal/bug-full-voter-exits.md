@@ -12,3 +12,5 @@ that has more, and leadership does not return. The member lags like a slow one, 
 **Cost.** A shard waits while most of its voters are that full, where their nodes used to exit. Another program that fills the disk between two measurements still stops the node.
 
 **Test.** `TestFullVotersWaitForSpace`, for every set of full voters, and `TestBufferedRecordsCountAsWritten`.
+
+A second model reviewed this on real processes, and found that [such a voter stayed ready](bug-full-voter-stays-ready.md). The voter caught up once its disk had grown.

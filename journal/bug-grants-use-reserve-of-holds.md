@@ -11,3 +11,5 @@
 **Cost.** A disk with many open holds stops selling earlier, until they end.
 
 **Test.** `TestGrantsLeaveTheSpaceOfHolds`.
+
+A second model reviewed this with three nodes on one tmpfs or ext4 volume of 48 to 400 MiB. Confirms succeeded after grants had filled it.

@@ -22,3 +22,5 @@ The Spin models were not extended. The rule only keeps evidence that rule 13 alr
 Of 750 random sequences of depth 5, two end in a known stall after the remedy with the rule, and three without it.
 
 **Tests.** `TestPollerKeepsALearnedCommitAcrossARestart` and `TestRemedyElectsNoDiskThatKnewOfALaterCommit` both fail under `missing_commit_not_saved`.
+
+A second model reviewed this by reading and in the simulator, and found no fault. The saved commit stays on a voter, and contradicts nothing after a compaction.

@@ -12,3 +12,5 @@ and for a voter above the last 2 MiB. The log's length would not do, because a c
 **Cost.** A shard stays on two voters, and a drain waits, until some node has the space. The sizes are appended fields: under an earlier leader, a download runs until it reaches the limit.
 
 **Test.** `TestLearnersFetchOnlyTheReplicasThatFit`, `TestVoterWaitsForTheSpaceOfItsSnapshot`.
+
+A second model reviewed this on five real nodes. Each shard regained its third voter once a candidate had the space, and an emptied voter refilled a disk of its former size.

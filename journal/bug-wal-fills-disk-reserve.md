@@ -12,3 +12,5 @@ Whatever still fills the disk now [pauses the replicas](bug-full-voter-exits.md)
 **Cost.** More checkpoints below 64 MiB of free space. The rows of other sites' pools still use the reserve: dropping their transfers would strand the units.
 
 **Test.** `TestRewrittenRowsDoNotExhaustTheReserve`.
+
+A second model reviewed this with shrinking volumes, kills and restarts on `121a5fa5`, and found no lost grant.
