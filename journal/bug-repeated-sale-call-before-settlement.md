@@ -18,3 +18,7 @@ The promise check exempts such a close in `isRepeatedBeforeSettlement`.
 **A second model reviewed** the fix on real processes, and broke it. If a site is recovered again, or later than the others, it takes a frozen site for a survivor, and executes the repeat of a lost open.
 The pool then sold after the settlement, despite a later close. If every shard is frozen, the settlement now also stamps a call again whose line precedes one with a lower stamp: `TestRepeatOfALostOpenUndoesNoListedCloseAfterASecondRecovery`.
 A close that follows the export is still undone: `TestKnownBugRepeatOfALostOpenUndoesAnUnlistedCloseAfterASecondRecovery`. To prevent that, a shard would have to learn whether its peer is frozen, which was not tried.
+
+**A third model reviewed** that rule, and broke it on real processes with one site and one recovery. An open's response was lost, a close succeeded, and the open's retry was replayed. The file listed the replay last, so the settlement stamped the close again, and the pool sold.
+The rule now never moves a close, and moves nothing for an open or an inherited call: `TestReplayOfAnInheritedOpenUndoesNoCloseInTheSettlement`, `TestReplayOfAnOpenUndoesNoCloseAfterASecondRecovery`.
+As before that rule, the repeat of a lost close then outlasts a new open that a twice recovered site has executed before the settlement. A file cannot tell the two cases apart, and this choice sells nothing.

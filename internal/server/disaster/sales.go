@@ -27,7 +27,8 @@ func (s *settlement) addRecordedSales() {
 // addLostSaleCalls stamps them in the order of the file, above the inherited calls and below those since the recovery. An
 // unknown call that precedes a known one of its kind is superseded, and gets a stamp below all others. A call since the
 // recovery that precedes a lost one is a repeat, so it is stamped again: a merge keeps the lower stamp. Unless hasSurvivor,
-// so is one that precedes a call with a lower stamp.
+// so is one that precedes a call since the recovery with a lower stamp. That later line can also be a replay, so this rule
+// never moves a close, and moves nothing for an open.
 func (pool *poolSum) addLostSaleCalls(requests []*protocol.Request, startedAtMillis int64, hasSurvivor bool) {
 	knownMillis, isInherited, isListed := map[[16]byte]int64{}, map[[16]byte]bool{}, map[[16]byte]bool{}
 	var latestMillis int64
@@ -49,9 +50,12 @@ func (pool *poolSum) addLostSaleCalls(requests []*protocol.Request, startedAtMil
 	minLaterMillis := map[bool]int64{false: math.MaxInt64, true: math.MaxInt64}
 	for index, call := range slices.Backward(calls) {
 		millis, isKnown := knownMillis[call.IDHash]
-		isRepeat := hasLaterLostCall[call.IsPlacement] || !hasSurvivor && millis > minLaterMillis[call.IsPlacement]
+		isClose := !call.IsOpen && !call.IsSchedule && !call.IsPlacement
+		isRepeat := hasLaterLostCall[call.IsPlacement] || !hasSurvivor && !isClose && millis > minLaterMillis[call.IsPlacement]
 		if isKnown && (isInherited[call.IDHash] || !isRepeat) {
-			isSuperseded[call.IsPlacement], minLaterMillis[call.IsPlacement] = true, min(minLaterMillis[call.IsPlacement], millis)
+			if isSuperseded[call.IsPlacement] = true; !isInherited[call.IDHash] && !call.IsOpen {
+				minLaterMillis[call.IsPlacement] = min(minLaterMillis[call.IsPlacement], millis)
+			}
 			continue
 		}
 		hasLaterLostCall[call.IsPlacement] = true

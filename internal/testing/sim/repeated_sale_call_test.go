@@ -45,6 +45,27 @@ func TestRepeatOfALostCloseUndoesNoLaterOpen(t *testing.T) {
 	}
 }
 
+// The open's first response is lost, so the file lists its replay after the close.
+func TestReplayOfAnInheritedOpenUndoesNoCloseInTheSettlement(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+	open := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0))
+	scenario.RunFor(witnessDelay)
+	scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
+	scenario.RunFor(witnessDelay)
+	closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+	scenario.settle(makeFile(closing, scenario.recordWrite(0, open.Request)))
+	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
+}
+
+func TestReplayOfAnOpenUndoesNoCloseAfterASecondRecovery(t *testing.T) {
+	t.Parallel()
+	scenario, open, _ := repeatOpenAfterSecondRecovery(t)
+	closing := scenario.recordWrite(1, scenario.makeSiteSaleCall(protocol.OperationClosePool, "second-close", 1))
+	scenario.settle(makeFile(closing, scenario.recordWrite(1, open.Request)))
+	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
+}
+
 // repeatOpenAfterSecondRecovery loses an open with every site. Site 1 is recovered once more, and so takes the frozen
 // site 0 for a survivor. It gets a close, and then the repeat of the open.
 func repeatOpenAfterSecondRecovery(t *testing.T) (_ *scenario, open, closing disaster.RecordedCall) {
