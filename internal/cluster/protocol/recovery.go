@@ -4,7 +4,7 @@ import "github.com/escrowd/escrowd/internal/cluster/topology"
 
 //go:generate go tool msgp -file recovery.go -io=false -tests=false
 //msgp:vartuple RecoveryRequest RecoveryReport StoredLog RecoveryPool Settlement Import ImportedCall ImportResult Retirement
-//msgp:vartuple ImportProbe NodeData
+//msgp:vartuple ImportProbe NodeData OperatorGrant
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace SiteSet with:uint64

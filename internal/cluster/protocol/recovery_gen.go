@@ -576,15 +576,10 @@ func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.LacksEarlierCalls)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OperatorGrants)))
 	for za0003 := range z.OperatorGrants {
-		// map header, size 3
-		// string "ID"
-		o = append(o, 0x83, 0xa2, 0x49, 0x44)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendString(o, z.OperatorGrants[za0003].ID)
-		// string "Pool"
-		o = append(o, 0xa4, 0x50, 0x6f, 0x6f, 0x6c)
 		o = msgp.AppendString(o, z.OperatorGrants[za0003].Pool)
-		// string "Quantity"
-		o = append(o, 0xa8, 0x51, 0x75, 0x61, 0x6e, 0x74, 0x69, 0x74, 0x79)
 		o = msgp.AppendInt64(o, z.OperatorGrants[za0003].Quantity)
 	}
 	o = msgp.AppendUint32(o, z.ClaimedAfterRecovery)
@@ -749,44 +744,41 @@ func (z *ImportResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.OperatorGrants = make([]OperatorGrant, zb0004)
 		}
 		for za0003 := range z.OperatorGrants {
-			var field []byte
-			_ = field
 			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OperatorGrants", za0003)
 				return
 			}
 			for zb0005 > 0 {
-				zb0005--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
+				z.OperatorGrants[za0003].ID, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "OperatorGrants", za0003)
+					err = msgp.WrapError(err, "OperatorGrants", za0003, "ID")
 					return
 				}
-				switch msgp.UnsafeString(field) {
-				case "ID":
-					z.OperatorGrants[za0003].ID, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "OperatorGrants", za0003, "ID")
-						return
-					}
-				case "Pool":
-					z.OperatorGrants[za0003].Pool, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "OperatorGrants", za0003, "Pool")
-						return
-					}
-				case "Quantity":
-					z.OperatorGrants[za0003].Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "OperatorGrants", za0003, "Quantity")
-						return
-					}
-				default:
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.OperatorGrants[za0003].Pool, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OperatorGrants", za0003, "Pool")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.OperatorGrants[za0003].Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OperatorGrants", za0003, "Quantity")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "OperatorGrants", za0003)
+						err = msgp.WrapError(err)
 						return
 					}
 				}
@@ -833,7 +825,7 @@ func (z *ImportResult) Msgsize() (s int) {
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0003 := range z.OperatorGrants {
-		s += 1 + 3 + msgp.StringPrefixSize + len(z.OperatorGrants[za0003].ID) + 5 + msgp.StringPrefixSize + len(z.OperatorGrants[za0003].Pool) + 9 + msgp.Int64Size
+		s += 1 + msgp.StringPrefixSize + len(z.OperatorGrants[za0003].ID) + msgp.StringPrefixSize + len(z.OperatorGrants[za0003].Pool) + msgp.Int64Size
 	}
 	s += msgp.Uint32Size
 	return
@@ -1034,56 +1026,48 @@ func (z *NodeData) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z OperatorGrant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.ID)
-	// string "Pool"
-	o = append(o, 0xa4, 0x50, 0x6f, 0x6f, 0x6c)
 	o = msgp.AppendString(o, z.Pool)
-	// string "Quantity"
-	o = append(o, 0xa8, 0x51, 0x75, 0x61, 0x6e, 0x74, 0x69, 0x74, 0x79)
 	o = msgp.AppendInt64(o, z.Quantity)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *OperatorGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
 	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+		z.ID, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "ID":
-			z.ID, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ID")
-				return
-			}
-		case "Pool":
-			z.Pool, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pool")
-				return
-			}
-		case "Quantity":
-			z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Quantity")
-				return
-			}
-		default:
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Pool, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pool")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quantity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
@@ -1097,7 +1081,7 @@ func (z *OperatorGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z OperatorGrant) Msgsize() (s int) {
-	s = 1 + 3 + msgp.StringPrefixSize + len(z.ID) + 5 + msgp.StringPrefixSize + len(z.Pool) + 9 + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size
 	return
 }
 
