@@ -22,3 +22,8 @@ A close that follows the export is still undone: `TestKnownBugRepeatOfALostOpenU
 **A third model reviewed** that rule, and broke it on real processes with one site and one recovery. An open's response was lost, a close succeeded, and the open's retry was replayed. The file listed the replay last, so the settlement stamped the close again, and the pool sold.
 The rule now never moves a close, and moves nothing for an open or an inherited call: `TestReplayOfAnInheritedOpenUndoesNoCloseInTheSettlement`, `TestReplayOfAnOpenUndoesNoCloseAfterASecondRecovery`.
 As before that rule, the repeat of a lost close then outlasts a new open that a twice recovered site has executed before the settlement. A file cannot tell the two cases apart, and this choice sells nothing.
+`TestKnownBugRepeatOfALostCloseOutlastsANewOpenAfterASecondRecovery` shows it.
+
+The same replay also hid a close that was lost with the site, because an inherited call superseded every unknown one before its line. An inherited open now supersedes none (`TestReplayOfAnInheritedOpenSupersedesNoLostClose`).
+An unknown call can be older only if an earlier recovery lost it. A first attempt counted the recoveries, and failed on real processes, because a restore skips 16 numbers.
+So a listed close that an earlier settlement omitted now closes the pool despite a later open. The replay of an inherited close or schedule still supersedes a lost call: `TestKnownBugReplayOfAnInheritedCloseSupersedesALostOpen`.

@@ -53,7 +53,9 @@ func (pool *poolSum) addLostSaleCalls(requests []*protocol.Request, startedAtMil
 		isClose := !call.IsOpen && !call.IsSchedule && !call.IsPlacement
 		isRepeat := hasLaterLostCall[call.IsPlacement] || !hasSurvivor && !isClose && millis > minLaterMillis[call.IsPlacement]
 		if isKnown && (isInherited[call.IDHash] || !isRepeat) {
-			if isSuperseded[call.IsPlacement] = true; !isInherited[call.IDHash] && !call.IsOpen {
+			// The line of an inherited open can be a replay that followed a lost close.
+			isSuperseded[call.IsPlacement] = isSuperseded[call.IsPlacement] || !isInherited[call.IDHash] || !call.IsOpen
+			if !isInherited[call.IDHash] && !call.IsOpen {
 				minLaterMillis[call.IsPlacement] = min(minLaterMillis[call.IsPlacement], millis)
 			}
 			continue

@@ -58,6 +58,36 @@ func TestReplayOfAnInheritedOpenUndoesNoCloseInTheSettlement(t *testing.T) {
 	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
 }
 
+// settleLostCallBeforeReplay lists a lost call, and then the replay of an inherited one. It returns the code of a new grant.
+func settleLostCallBeforeReplay(t *testing.T, inheritedOperation, lostOperation protocol.Operation) protocol.Code {
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+	inherited := scenario.recordWrite(0, scenario.makeSiteSaleCall(inheritedOperation, "inherited", 0))
+	scenario.RunFor(witnessDelay)
+	restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+	lost := scenario.recordWrite(0, scenario.makeSiteSaleCall(lostOperation, "lost", 0))
+	scenario.rollBackSite(restoreDisks)
+	scenario.RunFor(witnessDelay)
+	scenario.settle(makeFile(lost, scenario.recordWrite(0, inherited.Request)))
+	return scenario.submitOnce(0, makeGrant(scenario.MakeID(0), 1)).Response.Code
+}
+
+func TestReplayOfAnInheritedOpenSupersedesNoLostClose(t *testing.T) {
+	t.Parallel()
+	if code := settleLostCallBeforeReplay(t, protocol.OperationOpenPool, protocol.OperationClosePool); code != protocol.CodePoolClosed {
+		t.Fatalf("code=%v, expected %v", code, protocol.CodePoolClosed)
+	}
+}
+
+// See journal/bug-repeated-sale-call-before-settlement.md.
+func TestKnownBugReplayOfAnInheritedCloseSupersedesALostOpen(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the pool is closed", func(t *testing.T) {
+		if settleLostCallBeforeReplay(t, protocol.OperationClosePool, protocol.OperationOpenPool) == protocol.CodePoolClosed {
+			t.Fatal("the pool is closed")
+		}
+	})
+}
+
 func TestReplayOfAnOpenUndoesNoCloseAfterASecondRecovery(t *testing.T) {
 	t.Parallel()
 	scenario, open, _ := repeatOpenAfterSecondRecovery(t)
@@ -101,6 +131,20 @@ func TestKnownBugRepeatOfALostOpenUndoesAnUnlistedCloseAfterASecondRecovery(t *t
 		scenario, open, _ := repeatOpenAfterSecondRecovery(t)
 		scenario.settle(makeFile(open))
 		scenario.require(scenario.submitOnce(0, makeGrant(scenario.MakeID(0), 1)).Response.Code != protocol.CodeOK, "the pool is open")
+	})
+}
+
+// See journal/bug-repeated-sale-call-before-settlement.md.
+func TestKnownBugRepeatOfALostCloseOutlastsANewOpenAfterASecondRecovery(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the pool is closed", func(t *testing.T) {
+		scenario, _, _ := repeatOpenAfterSecondRecovery(t)
+		// No shard has this close, as if it were lost.
+		lost := makeLine(scenario.makeSiteSaleCall(protocol.OperationClosePool, "lost", 1), nil)
+		open := scenario.recordWrite(1, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "new", 1))
+		scenario.recordWrite(1, lost.Request)
+		scenario.settle(makeFile(lost, open))
+		scenario.require(scenario.submitOnce(0, makeGrant(scenario.MakeID(0), 1)).Response.Code != protocol.CodePoolClosed, "the pool is closed")
 	})
 }
 
