@@ -18,3 +18,5 @@ A model that tested the clients found that the same token's delayed adjustment s
 **Test.** `TestScopedCancelClosesIDForChoiceWithOptionInScope`, `TestScopedCancelIsReplayedAfterAdjustmentWithItsID`, `TestScopedCancelIsReplayedAfterAGrantOfAnotherScope`, `TestScopedCancelExcludesADelayedAdjustmentOfItsScope`.
 
 A second model reviewed the last two fixes on real processes with restricted tokens, also after a restore, and found no fault.
+
+`TestScopeAppliesToEveryCallAndTransport` had expected that `403`. It now expects the first result, and checks that the other grant is neither shown nor changed.

@@ -131,7 +131,13 @@ func (fixture *scopeFixture) checkClosureAppliesOnlyToItsScope() {
 			fixture.expectStatusOnEveryTransport("admin-2", foreignID, grantRead, http.StatusNotFound)
 			fixture.expectResponse("admin-2", "POST /v1/grants", formatGrantBody(foreignID, "other", "other"), http.StatusCreated, "")
 			fixture.expectStatusOnEveryTransport("admin-2", foreignID, grantWrites[1], http.StatusOK)
-			fixture.expectStatusOnEveryTransport(tokenName, foreignID, call, http.StatusForbidden)
+			// The repeat gets its first result, and does not reach the other seller's grant.
+			fixture.expectStatusOnEveryTransport(tokenName, foreignID, call, status)
+			fixture.expectStatusOnEveryTransport(tokenName, foreignID, grantRead, status)
+			if read := fixture.sendRequest(fixture.nodeURL, tokenName, "GET /v1/grants/"+foreignID, ""); strings.Contains(read.Body, `"other"`) {
+				fixture.t.Errorf("token=%s has read the foreign grant=%s", tokenName, read.Body)
+			}
+			fixture.expectResponse("admin-2", "GET /v1/grants/"+foreignID, "", http.StatusOK, `"state":"confirmed"`)
 		}
 	}
 	for _, tokenName := range restrictedTokenNames[:2] {
