@@ -17,3 +17,6 @@ With `--force` it records the recovery at once, because that stops a shard which
 **Cost.** The texts of some findings have changed.
 
 **Tests.** `TestRecoveryIsRecordedOnlyWithEnoughRunningHosts`, those of `clusterstatus/advice_test.go`, and the browser test "leads from two lost machines to a settled site".
+
+`cluster recover` now records nothing without three running hosts, so the browser test no longer reaches a pending recovery. It checks that none is recorded, and follows the advice to the end.
+`TestPendingRecoveryNamesMissingVotersAndNeverAdvisesBootstrap` keeps the advice for that state.

@@ -510,12 +510,12 @@ describe("a secured cluster with three replicas", () => {
     await assert.rejects(cluster.runCommand("cluster", "recover", "--site", "fra", "--timeout", "5s"));
     await cluster.runCommand("node", "replace", "fra-1", "127.0.0.4");
     cluster.startNode("fra-1");
-    await waitForText(page, "#findings li", /new incarnation.*first start nodes=fra-2 .*escrowd node replace/);
-    assert.doesNotMatch(await page.locator("#findings").textContent() ?? "", /bootstrap|empty disk|not ready/);
+    await waitForText(page, "#findings li", /stopped.*waiting for voters=\[fra-2\]/);
+    assert.doesNotMatch(await page.locator("#findings").textContent() ?? "", /bootstrap|empty disk|not ready|new incarnation/);
 
     await cluster.runCommand("node", "replace", "fra-2", "127.0.0.5");
     cluster.startNode("fra-2");
-    await waitForText(page, "#findings li", /If the recovery has not finished, run escrowd cluster recover/);
+    await waitForText(page, "#findings li", /If those are lost, run escrowd cluster recover/);
     await cluster.runCommand("cluster", "recover", "--site", "fra");
     await waitForText(page, "#pools-scope", "A recovery awaits its settlement");
     await waitForText(page, "#pools .state", /^awaits settlementquarantined: 893$/);
