@@ -14,14 +14,27 @@ Each bug's file has its own cost. This one has the sum.
 | CPU per response, µs | 660, 646, 636 | 636, 666, 640 |
 
 The medians of the p50, the p99 and the CPU time are inside the release's range, so the published figures stand. The worst second is about 2 ms slower in every pair. Its cause was not looked for.
-This workload has no carts, choices, parents or remotely durable writes, whose paths changed most.
+
+A later comparison, by the same method:
+
+| Measure | `121a5fa5` | `d40e33c2` |
+| --- | --- | --- |
+| Ordinary p50, ms | 2.62, 2.59, 2.53 | 2.85, 2.42, 2.54 |
+| Ordinary p99, ms | 5.76, 6.72, 5.50 | 5.92, 5.02, 5.38 |
+| Worst second's p99, ms | 8.26, 14.8, 7.74 | 8.32, 7.01, 7.29 |
+| CPU per response, µs | 671, 654, 661 | 694, 653, 653 |
+
+No median is worse than the release's, and the slower worst second did not recur. This workload has no carts, choices, parents or remotely durable writes, whose paths changed most.
 
 ## Availability
 
 - After two reboots, a shard waits for every undrained witness and spare. One dead node in another site then stops it until that is started, replaced or drained, or an operator vouches. The release resumed, and could sell units twice.
 - A shard whose follower or off-site copy shows lost commits halts, where it used to sell on.
 - A remotely durable write needs a remote witness as well as the copy.
-- A disk's reserve cannot be sold into, and the waiting carts and choices of a shard are bounded.
+- A disk's reserve cannot be sold into, nor the space that open holds need. A voter without space pauses. The waiting carts and choices of a shard are bounded.
+- After two reboots a shard also waits for the witnesses of added sites.
+- Holds expire up to 750 ms later after an outage.
+- After `--assume-sold` a raise can stay off sale, and an ambiguous order of lost opens and closes leaves the pool closed.
 
 ## Formats
 
