@@ -15,5 +15,8 @@ An atomic file removes its temporary file after `ENOSPC`.
 
 **Test.** `TestDeletionWaitsForTheSpaceOfItsCheckpoint`, `TestENOSPCAtEachWriteOfACheckpointStopsNoNode`, `TestSweepsAndExpiriesWaitForSpace`.
 
+The original reproduction makes 30 new grants on that disk, and the [larger reserve](bug-grants-use-reserve-of-holds.md) now refuses most of them with `503 overloaded`. A model repeated it with 30 confirms instead:
+all succeeded and no node exited, whereas on `121a5fa5` all three voters exited.
+
 **Still open.** Without room for a checkpoint, a deletion frees nothing (`TestKnownBugDeletionFreesNothingWithoutSpaceForACheckpoint`). Client calls now always [leave that room](bug-grants-use-reserve-of-holds.md),
 but other programs' files can take it. A compaction without a checkpoint was not attempted: a restart from the previous one could need the dropped records.
