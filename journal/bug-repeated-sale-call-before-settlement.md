@@ -27,3 +27,11 @@ As before that rule, the repeat of a lost close then outlasts a new open that a 
 The same replay also hid a close that was lost with the site, because an inherited call superseded every unknown one before its line. An inherited open now supersedes none (`TestReplayOfAnInheritedOpenSupersedesNoLostClose`).
 An unknown call can be older only if an earlier recovery lost it. A first attempt counted the recoveries, and failed on real processes, because a restore skips 16 numbers.
 So a listed close that an earlier settlement omitted now closes the pool despite a later open. The replay of an inherited close or schedule still supersedes a lost call: `TestKnownBugReplayOfAnInheritedCloseSupersedesALostOpen`.
+
+**A fourth model reviewed** both changes on real processes, with one history of calls per pool. Of 1,920 histories of three calls at one site, 64 ended in the wrong state at `5efa7561`, 26 after the first change and 22 after the second. None was newly wrong.
+In all 22 the file lists a replay after a later, lost call. In 8 of them a closed pool sells, because the replay is of a schedule or of a lost open.
+The second change has two regressions, where an unknown call really precedes an inherited open. A call that an earlier settlement omitted overrides every inherited call, so an omitted open also undoes an unanswered close.
+And a cut-off site's pending close, if listed as a success, overrides a survivor's later open. The change was kept, since its own case needs only one lost response and sells a closed pool.
+
+The review also found an older bug. The settlement marks such a pending call as applied, but sends it only to the frozen shards and the origin. The surviving site kept selling after the close's repeat got `200`.
+No fix was attempted. These cases have rows in the README, but no expected failures yet.
