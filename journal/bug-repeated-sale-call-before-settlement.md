@@ -34,4 +34,4 @@ The second change has two regressions, where an unknown call really precedes an 
 And a cut-off site's pending close, if listed as a success, overrides a survivor's later open. The change was kept, since its own case needs only one lost response and sells a closed pool.
 
 The review also found an older bug. The settlement marks such a pending call as applied, but sends it only to the frozen shards and the origin. The surviving site kept selling after the close's repeat got `200`.
-No fix was attempted. These cases have rows in the README, but no expected failures yet.
+No fix was attempted. `TestKnownBugListedPendingCloseMissesTheSurvivingSite` and `TestKnownBugCloseThatAnEarlierSettlementOmittedUndoesALaterOpen` show two of these cases.
