@@ -11,3 +11,6 @@
 **Cost:** Such a list can get `503 overloaded` after its wait.
 
 **Test:** `TestListThatWaitedForTheTableIsAdmittedAgain`.
+
+**A race in the test.** `TestListThatWaitedForTheTableIsAdmittedAgain` once got `200` under the race detector. Its mock shards responded at once, so the table could load before the list checked it, and a list that has not waited is rightly served.
+A delay of 150 ms at that point reproduced the failure. The shards' first responses now take 1 s, and the assertions are unchanged.

@@ -3,8 +3,10 @@ package httpapi
 import (
 	"log/slog"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -14,9 +16,12 @@ import (
 func TestListThatWaitedForTheTableIsAdmittedAgain(t *testing.T) {
 	var hasReadShard atomic.Bool
 	cluster := apitest.NewCluster(2, "fra", "nyc")
+	// With instant responses the table can load before the list checks it, and the list then does not wait.
+	delayResponses := sync.OnceFunc(func() { time.Sleep(time.Second) })
 	listener := apitest.Listen(t, &cluster.Sites[0].Nodes[0])
 	server := NewServer(Config{Logger: slog.New(slog.DiscardHandler), Backend: &apitest.Backend{Cluster: cluster, Respond: func(request protocol.Request) protocol.Response {
 		hasReadShard.Store(true)
+		delayResponses()
 		return respondWithSuccess(request)
 	}}})
 	// The first list starts the table's polling, so the overload begins while it waits.
