@@ -20,7 +20,17 @@ failed only after the other rows had been created. For the last, the list gained
 
 **Failed at first.** Just after `pool open`, the check still refused the row, because a list can be 1 s old. The import now waits that second before it lists.
 
-**Cost.** `"60,000"` and `01.03.2027` now need an option. A row with both a surplus and a missing delimiter still has the right number of cells, and no parser can tell.
+**Cost.** `"60,000"` and `01.03.2027` now need an option.
 
 **Tests.** `TestFormattedLimitIsReadExactlyOrRejected`, `TestDamagedLayoutIsReadExactlyOrRejected`, `TestImportChecksEveryRowFirstAndIsRepeatable`. `FuzzReadTable` passed
 790,000 inputs. Of 142 generated variants of two files, none was misread and 42 were rejected with their cause. One of those is valid, `1.200E+03`, but such a figure may be rounded.
+
+## A surplus and a missing delimiter
+
+Under `name,limit,notes`, the row `a,1,500` has the right number of cells, and got a limit of 1. A shifted limit, or a part of it, is then a number in an ignored column.
+
+**Fix.** Such a number is an error, unless `--ignore-column` names its column. Three digits directly after a limit and a comma are an error even then.
+
+**Cost.** A file with prices needs the option. With it, `club,Main Street 1, 10115,500` under `name,venue,limit,notes` is read as written: it is also a valid file for 10,115 seats.
+
+**Test.** `TestRowWithASurplusAndAMissingDelimiterIsRejected` failed before. The older tests of files with other columns now name them in `IgnoredColumns`.

@@ -14,8 +14,10 @@ The pattern for a window allowed no space before a suffix, and the check of colu
 
 The pattern has every suffix that the parser accepts. A row without an opening is refused if it has any value in a column named like `window`, `schedule` or `on_sale`.
 
-**Still open:** a time in an unknown form under an unrelated name is ignored. Refusing all unknown columns would end that, and also every file with a venue or a price.
+A time in an unknown form under an unrelated name, such as `46447.4` under `Vorverkauf`, was still ignored, and no pattern has every form. A row without an opening is therefore refused if it has any value in an unknown column, unless `--ignore-column` names that.
+
+**Cost.** Such a file with a venue or a note needs the option.
 
 ## Test
 
-`TestEveryValidWindowIsRejectedInAnIgnoredColumn`, `TestMisnamedSaleColumnIsRejectedWithAnyValue`; for the open part, `TestKnownBugOpeningTimeInAnUnknownFormIsIgnored`.
+`TestEveryValidWindowIsRejectedInAnIgnoredColumn`, `TestMisnamedSaleColumnIsRejectedWithAnyValue`, `TestOpeningTimeInAnUnknownFormIsRejected`.

@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func TestEveryValidWindowIsRejectedInAnIgnoredColumn(t *testing.T) {
@@ -36,16 +34,33 @@ func TestMisnamedSaleColumnIsRejectedWithAnyValue(t *testing.T) {
 
 func TestNotesRemainIgnored(t *testing.T) {
 	for _, text := range []string{"notes\na,1,,doors at 19:00 or later...", "notes\na,1,,rows 1..20", "doors_open\na,1,,19:00", "window_seat\na,1,,yes", "on_sale\na,1,2099-03-01 10:00Z,yes"} {
-		if _, err := ReadTable(strings.NewReader("name,limit,opens_at,"+text), Options{}); err != nil {
+		if _, err := ReadTable(strings.NewReader("name,limit,opens_at,"+text), Options{IgnoredColumns: []string{"Notes", "doors open", "window_seat"}}); err != nil {
 			t.Errorf("text=%q: got err=%v", text, err)
 		}
 	}
 }
 
-func TestKnownBugOpeningTimeInAnUnknownFormIsIgnored(t *testing.T) {
-	knownbug.ExpectFailure(t, "on sale at once", func(t *testing.T) {
-		if _, err := ReadTable(strings.NewReader("name,limit,Vorverkauf\na,1,46447.4"), Options{}); err == nil {
-			t.Error("the pool is on sale at once, expected a rejection")
+func TestIgnoreColumnExemptsOnlyUnknownColumnsThatItNames(t *testing.T) {
+	for content, expected := range map[string]string{
+		"name,limit,price,venue\na,1,49,Arena\nb,1,59,Park": `line 2: value="Arena"`,
+		"name,limit,price\na,1,500":                         "spans two columns",
+	} {
+		_, err := ReadTable(strings.NewReader(content), Options{IgnoredColumns: []string{"price"}})
+		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "\n") {
+			t.Errorf("content=%q: got err=%v, expected one error with %q", content, err, expected)
 		}
-	})
+	}
+	if _, err := ReadTable(strings.NewReader(plainFile), Options{IgnoredColumns: []string{"Opens At"}}); err == nil {
+		t.Error("IgnoredColumns has opens_at, expected a rejection")
+	}
+}
+
+func TestOpeningTimeInAnUnknownFormIsRejected(t *testing.T) {
+	for _, value := range []string{"46447.4", "1803891600", "1. März 2099 um 10 Uhr", "2099年3月1日", "morgen"} {
+		for _, content := range []string{"name,limit,Vorverkauf\na,1," + value, "name,limit,opens_at,Vorverkauf\na,1,," + value, ",name,limit\n" + value + ",a,1"} {
+			if _, err := ReadTable(strings.NewReader(content), Options{}); err == nil || !strings.Contains(err.Error(), "--ignore-column") {
+				t.Errorf("content=%q: got err=%v, expected a rejection", content, err)
+			}
+		}
+	}
 }

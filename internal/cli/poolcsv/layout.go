@@ -32,7 +32,7 @@ var (
 	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn, weightsColumn, windowsColumn, parentColumn}
 
 	numberLikePattern  = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
-	splitNumberPattern = regexp.MustCompile(`^\d{1,3},0\d\d$`)
+	splitNumberPattern = regexp.MustCompile(`^\d{1,3},\d{3}(\.0+)?$`)
 	timeLikePattern    = regexp.MustCompile(`(?i)\d:\d\d|\d[-/.]\d\d?[-/.]\d|\d ?[ap]m\b|\d[-. ]*` + monthPattern + `|\b` + monthPattern + `[-. ]+\d`)
 	zoneLikePattern    = regexp.MustCompile(`^(Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/|^(UTC|GMT|[ECMP]T|([A-Z]|A[CEKW]|NZ)[SD]T|[CEW]ES?T)\b|^[+-]\d\d?:\d\d$`)
 	zoneColumnPattern  = regexp.MustCompile(`^tz|timezone|^zone$|utc|gmt|offset`)
@@ -54,6 +54,8 @@ type tableReader struct {
 	header, columns []string
 	// title is the text above the header.
 	title string
+	// isColumnExempt has the columns that checkUnknownCells skips: those of Options.IgnoredColumns, and those that it has rejected.
+	isColumnExempt map[string]bool
 }
 
 var errRowTooLong = fmt.Errorf("the row exceeds %d KiB: remove its surplus cells, or a stray quote", maxRowSize>>10)
@@ -87,7 +89,7 @@ func findHeader(text string) (*tableReader, error) {
 				continue // A title need not be valid CSV.
 			}
 			for _, cell := range reader.header {
-				reader.columns = append(reader.columns, strings.ToLower(columnPunctuationRemover.Replace(foldName(cell))))
+				reader.columns = append(reader.columns, normalizeColumn(cell))
 			}
 			for index, column := range slices.Backward(reader.columns) {
 				reader.indexByColumn[column] = index
@@ -101,6 +103,10 @@ func findHeader(text string) (*tableReader, error) {
 }
 
 var columnPunctuationRemover = strings.NewReplacer("_", "", "-", "")
+
+func normalizeColumn(name string) string {
+	return strings.ToLower(columnPunctuationRemover.Replace(foldName(name)))
+}
 
 func (reader *tableReader) hasColumn(column string) bool {
 	_, found := reader.indexByColumn[column]
@@ -137,13 +143,20 @@ func (reader *tableReader) findPoolLines(text string) (indexes []int, lines []st
 	return indexes, lines
 }
 
-func (reader *tableReader) checkHeader() (warnings []string, err error) {
+// checkHeader warns of each ignored column that ignoredColumns does not name.
+func (reader *tableReader) checkHeader(ignoredColumns []string) (warnings []string, err error) {
+	reader.isColumnExempt = map[string]bool{}
+	for _, name := range ignoredColumns {
+		if reader.isColumnExempt[normalizeColumn(name)] = true; !isIgnored(normalizeColumn(name)) {
+			return nil, fmt.Errorf("--ignore-column=%.80q names a column that is always read: remove it from the file", name)
+		}
+	}
 	if indexes, lines := reader.findPoolLines(reader.title); len(lines) > 0 {
 		return nil, fmt.Errorf("line %d: row=%.80q is above the header: move it below the header, or remove it", indexes[0]+1, lines[0])
 	}
 	for index, column := range reader.columns {
 		switch {
-		case column == "":
+		case column == "", reader.isColumnExempt[column]:
 		case isIgnored(column):
 			warnings = append(warnings, fmt.Sprintf("column=%.80q is ignored", reader.header[index]))
 		case slices.Index(reader.columns, column) != index:
@@ -172,16 +185,42 @@ func (reader *tableReader) checkLayout(cells []string, rowText string) error {
 	}
 	if index := slices.Index(reader.columns, limitColumn); index+1 < len(cells) && isIgnored(reader.columns[index+1]) {
 		if joined := cells[index] + string(reader.Comma) + cells[index+1]; splitNumberPattern.MatchString(joined) && strings.Contains(rowText, joined) {
-			return fmt.Errorf("limit=%q spans two columns: write the limit without a comma, or put quotes around the next value", joined)
+			return fmt.Errorf("limit=%q spans two columns: write the limit without a comma, put quotes around the next value, or move that column", joined)
 		}
 	}
 	return nil
 }
 
+func (reader *tableReader) lacksOpening(cells []string) bool {
+	return reader.getCell(cells, opensAtColumn)+reader.getCell(cells, windowsColumn) == ""
+}
+
+// checkUnknownCells rejects, once per column, a value that only the user can declare irrelevant. No pattern has every form
+// of a time, and a row with both a surplus and a missing delimiter has a valid layout.
+func (reader *tableReader) checkUnknownCells(cells []string) error {
+	var errs []error
+	for index, cell := range cells {
+		column, meaning := reader.columns[index], "the opening time of a pool that would sell at once"
+		switch {
+		case cell == "" || !isIgnored(column) || reader.isColumnExempt[column]:
+			continue
+		case reader.lacksOpening(cells):
+		case numberLikePattern.MatchString(cell):
+			meaning = "a limit that an unquoted delimiter has shifted"
+		default:
+			continue
+		}
+		reader.isColumnExempt[column] = true
+		errs = append(errs, fmt.Errorf("value=%.80q in the unknown column=%.80q may be %s: check the column in every row, and remove it or pass --ignore-column %.80[2]q",
+			cell, reader.header[index], meaning))
+	}
+	return errors.Join(errs...)
+}
+
 // checkIgnoredCells rejects what may be a misnamed opens_at or time_zone, since ignoring it would open the sale at another time.
 // It also rejects site_weights that a delimiter splits over two columns.
 func (reader *tableReader) checkIgnoredCells(cells []string) error {
-	lacksOpening := reader.getCell(cells, opensAtColumn)+reader.getCell(cells, windowsColumn) == ""
+	lacksOpening := reader.lacksOpening(cells)
 	lacksTime, lacksZone := !reader.hasColumn(opensAtColumn), !reader.hasColumn(timeZoneColumn) && !lacksOpening
 	for index, cell := range cells {
 		switch column := reader.columns[index]; {

@@ -31,6 +31,8 @@ type Options struct {
 	DateOrder string
 	// DecimalSeparator is ".", "," or "".
 	DecimalSeparator string
+	// IgnoredColumns names the unknown columns that have neither an opening time nor a limit.
+	IgnoredColumns []string
 }
 
 // Row is one pool. OpensAt and SiteWeights are zero if their cells are empty.
@@ -79,7 +81,7 @@ type rowParser struct {
 }
 
 func (parser *rowParser) readRows() (table Table, err error) {
-	if table.Warnings, err = parser.checkHeader(); err != nil {
+	if table.Warnings, err = parser.checkHeader(parser.options.IgnoredColumns); err != nil {
 		return Table{}, err
 	}
 	var errs []error
@@ -134,7 +136,10 @@ func (parser *rowParser) parseRow(cells []string, rowText string) (row Row, err 
 	row.OpensAt, timeErr = parser.parseOpeningTime(parser.getCell(cells, opensAtColumn), parser.getCell(cells, timeZoneColumn))
 	row.SiteWeights, weightsErr = ParseSiteWeights("site_weights", parser.getCell(cells, weightsColumn))
 	windowsErr := parser.addWindows(&row, cells)
-	return row, cmp.Or(parser.checkIgnoredCells(cells), checkName(row.Name), limitErr, timeErr, weightsErr, windowsErr)
+	if err := cmp.Or(parser.checkIgnoredCells(cells), checkName(row.Name), limitErr, timeErr, weightsErr, windowsErr); err != nil {
+		return row, err
+	}
+	return row, parser.checkUnknownCells(cells)
 }
 
 func (parser *rowParser) parseOpeningTime(text, zoneName string) (opensAt time.Time, err error) {
