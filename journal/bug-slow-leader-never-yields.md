@@ -25,3 +25,6 @@ The ten runs now have none at 400, 800 or 1,500 ms. At 150 ms one yield remained
 **Test.** `TestEquallySlowDisksCauseNoYieldUnderSparseLoad` is the former expected failure.
 
 A second model reviewed this in the simulator. A single slow leader yielded at the same time in 15 cases with and without the new field, which an earlier release does not send.
+
+**What remains.** That test failed once the simulated disks reported a size, so the disk budget was suspected. Its measurements only draw further random delays: of 40 runs with other seeds, each with 20 slow periods,
+3 had a needless yield with the budget, and 3 without. The fix thus ends almost all such yields, and not all.
