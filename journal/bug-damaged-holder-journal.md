@@ -15,13 +15,32 @@ Earlier builds ignore the file, so it has no gate.
 
 **Not chosen.** The witnesses' record of the log's length. It includes ordinary writes, which the copy normally lacks for up to half a second, so an ordinary site loss would need `--accept-loss`.
 
-**Cost.** One buffered 4 KiB write per frame, and no further sync.
-
-**Not covered.** `*.synced` is not synced itself. Damage to the journal's end goes unnoticed if that file is damaged too, or if the holder lost power before the kernel wrote it back.
-
 **Tests.** `TestCopyThatHasLostRecordsDoesNotCountAsComplete` and `TestRecoveryNeedsConsentOnlyIfAHoldersJournalLacksSyncedFrames`. `TestCopyKeepsSyncedWholeBatchesThroughPowerLosses` checks
 that no power loss counts as damage. That test looped forever if the last batch survived a power loss without its callback; it now also counts the sync of an empty update at the log's end.
 
 **Reverted once.** A long test failed with this fix, which had only shifted the timing of [another bug](bug-forced-recovery-before-first-copy.md).
 
 A second model reviewed the fix, and ran 13 seeds of kills, reboots, pauses and cuts on real processes before a site's loss: no remotely durable grant was lost, and no recovery needed consent once all nodes ran.
+
+## The record of the end was lost too
+
+The fix above left `*.synced` unsynced, and read a damaged one as a length of 0. It was listed as a known issue. In the simulator, a holder's power loss and a truncated journal
+then made `recover` drop a remotely durable grant without asking.
+
+**Fix.** The file has two slots, which are overwritten in turn and synced before the acknowledgement. The state file says that they exist. A missing or damaged slot now drops the session,
+unless it can be a torn write. That is exact: a slot is written only after its frame is durable, so beside a torn slot the journal is longer than the other slot and the checkpoint.
+A slot holds its record twice, so that one damaged block costs no consent. The first checkpoint after a start rewrites both slots, while the state file does not require them.
+
+| Rejected | Why |
+| --- | --- |
+| One synced slot | A power loss can tear it, so an ordinary fault before a site's loss would need `--accept-loss` |
+| Creating the slots before the check of the free space | The copies grew by 48 KiB in the disk reserve, which `TestCopyJournalsDoNotGrowInTheDiskReserve` found |
+| An atomic replacement per frame | It takes two more flushes instead of one |
+
+`121a5fa5` ignores the state file's new field, and drops it at its first checkpoint, which precedes its first frame. So a rollback needs no gate and causes no doubt.
+
+**Cost.** A second flush per frame, which a remotely durable write waits for, and four more flushes per copy after a start.
+
+**Not covered.** A holder whose journal and slots are rolled back together, which is a restored disk.
+
+**Tests.** `TestRecoveryNeedsConsentIfAHoldersJournalAndSyncedStateBothLackTheLastFrame` fails in all three variants without the fix. `TestCopyReportsALostFrameButNoPowerLoss` cuts the power at each write.

@@ -37,7 +37,7 @@ func (s Storage) getReplicaReserve() uint64 {
 // Copy is a prefix of a shard's record log. It only grows, and after a crash it ends with a whole batch.
 //
 // A checkpoint, which syncs the record log and then its length, takes five flushes. Most syncs instead write the new
-// chunks to a journal, with one.
+// chunks to a journal, and then its end to another file, with two.
 type Copy struct {
 	storage Storage
 	records *recordlog.Store
@@ -49,6 +49,9 @@ type Copy struct {
 	batchEndSize    int
 	journalSize     int64
 	needsCheckpoint bool
+	// isSyncedStateReset is set from the first checkpoint on. syncedSlotIndex is that of the next frame.
+	isSyncedStateReset bool
+	syncedSlotIndex    int
 	// lacksSpace is set from an opening within the reserve until the first checkpoint that finds space.
 	lacksSpace bool
 	// hasSkippedChunk is set while unsynced lacks a chunk of the incomplete batch.
@@ -57,7 +60,7 @@ type Copy struct {
 	callbacks       []func(error)
 	compaction      copyCompaction
 	err             error
-	// journalErr is set if OpenCopy has found that the journal lacks synced frames.
+	// journalErr is set if OpenCopy has found that the journal may lack synced frames.
 	journalErr   error
 	lastFrameErr error
 }
@@ -67,11 +70,11 @@ func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
 	// The journal may be readable and yet not durable, so the first Sync is a checkpoint.
 	c := &Copy{storage: s, needsCheckpoint: true}
 	var journal []byte
-	var synced protocol.StoredCopy
+	var saved savedState
+	var syncedStates []protocol.StoredCopy
 	replicaReserveBytes := s.getReplicaReserve()
 	s.Executor.Submit(func() (err error) {
-		saved, err := readState(s.FS, id)
-		if err != nil {
+		if saved, err = readState(s.FS, id); err != nil {
 			return err
 		}
 		c.current, c.completeAtMillis = saved.StoredCopy, saved.completeAtMillis
@@ -79,7 +82,7 @@ func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
 			return err
 		}
 		if !s.IsBackup {
-			synced, c.lacksSpace = readSyncedState(s.FS, id), checkSpace(s.FS, replicaReserveBytes) != nil
+			syncedStates, c.lacksSpace = readSyncedStates(s.FS, id), checkSpace(s.FS, replicaReserveBytes) != nil
 		}
 		end := c.current.End
 		c.records, err = recordlog.Open(s.FS, s.Executor, formatFileName(id, recordsSuffix),
@@ -95,7 +98,9 @@ func (s Storage) OpenCopy(id protocol.CopyID, done func(*Copy, error)) {
 		if s.IsBackup && c.completeAtMillis == 0 { // A pass of this build has otherwise fetched what the journal lacked.
 			c.lastFrameErr = verifyLastFrame(id, remainder, c.current.End.Length)
 		}
-		c.journalErr = cmp.Or(verifyJournalEnd(id, journal, c.current.End.Length), verifySyncedLength(c.current, synced))
+		if c.journalErr = verifyJournalEnd(id, journal, c.current.End.Length); c.journalErr == nil && !s.IsBackup {
+			c.journalErr = verifySyncedLength(c.current, saved, syncedStates)
+		}
 		if c.journalErr != nil {
 			if s.IsBackup { // An earlier release may have written it.
 				done(nil, errors.Join(c.journalErr, c.Close()))
@@ -227,7 +232,8 @@ func (c *Copy) startWrite() {
 
 func (c *Copy) writeCheckpoint(state protocol.StoredCopy, done func(error)) {
 	c.needsCheckpoint, c.journalSize = false, 0
-	saved, replicaReserveBytes := savedState{state, c.completeAtMillis}, c.storage.getReplicaReserve()
+	saved, replicaReserveBytes := savedState{state, c.completeAtMillis, c.isSyncedStateReset}, c.storage.getReplicaReserve()
+	c.isSyncedStateReset = !c.storage.IsBackup
 	c.records.Sync(func(err error) {
 		if err != nil {
 			done(err)
@@ -237,7 +243,10 @@ func (c *Copy) writeCheckpoint(state protocol.StoredCopy, done func(error)) {
 			if err := writeState(c.storage.FS, saved); err != nil || c.storage.IsBackup {
 				return err
 			}
-			return checkSpace(c.storage.FS, replicaReserveBytes)
+			if err := checkSpace(c.storage.FS, replicaReserveBytes); err != nil || saved.requiresSyncedState {
+				return err
+			}
+			return resetSyncedState(c.storage.FS, saved)
 		}, done)
 	})
 }
@@ -245,7 +254,8 @@ func (c *Copy) writeCheckpoint(state protocol.StoredCopy, done func(error)) {
 func (c *Copy) writeFrame(payload []byte, state protocol.StoredCopy, done func(error)) {
 	name, offset := formatFileName(c.current.ID, journalSuffix), c.journalSize
 	c.journalSize += int64(getFrameSize(len(payload)))
-	replicaReserveBytes := c.storage.getReplicaReserve()
+	replicaReserveBytes, slotIndex := c.storage.getReplicaReserve(), c.syncedSlotIndex
+	c.syncedSlotIndex = (slotIndex + 1) % syncedSlotCount
 	c.storage.Executor.Submit(func() error {
 		if err := checkSpace(c.storage.FS, replicaReserveBytes); err != nil {
 			return err
@@ -260,7 +270,7 @@ func (c *Copy) writeFrame(payload []byte, state protocol.StoredCopy, done func(e
 		if err != nil {
 			return err
 		}
-		return writeSyncedState(c.storage.FS, state)
+		return writeSyncedSlots(c.storage.FS, state, slotIndex, 1)
 	}, done)
 }
 

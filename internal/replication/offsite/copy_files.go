@@ -52,6 +52,8 @@ type savedState struct {
 	protocol.StoredCopy
 	// completeAtMillis is that of Copy.SetCompleteTime, or 0. Earlier builds ignore it, and drop it at their next write.
 	completeAtMillis int64
+	// requiresSyncedState says that the file with syncedSuffix covers every later frame. Earlier builds drop it too, before their first frame.
+	requiresSyncedState bool
 }
 
 // readState returns an empty copy if there is no state file.
@@ -62,7 +64,10 @@ func readState(fs disk.FS, id protocol.CopyID) (savedState, error) {
 		return state, storage.IgnoreNotExist(err)
 	}
 	if data, err = state.UnmarshalMsg(data); err == nil && len(data) > 0 {
-		state.completeAtMillis, _, err = msgp.ReadInt64Bytes(data)
+		state.completeAtMillis, data, err = msgp.ReadInt64Bytes(data)
+	}
+	if err == nil && len(data) > 0 {
+		state.requiresSyncedState, _, err = msgp.ReadBoolBytes(data)
 	}
 	if err != nil || state.ID != id {
 		return state, storage.NewCorruptionError(name, "it describes id=%v, expected %v", state.ID, id)
@@ -72,8 +77,11 @@ func readState(fs disk.FS, id protocol.CopyID) (savedState, error) {
 
 func writeState(fs disk.FS, state savedState) error {
 	data, _ := state.MarshalMsg(nil) // It has only integers.
-	if state.completeAtMillis != 0 {
+	if state.completeAtMillis != 0 || state.requiresSyncedState {
 		data = msgp.AppendInt64(data, state.completeAtMillis)
+	}
+	if state.requiresSyncedState {
+		data = msgp.AppendBool(data, true)
 	}
 	return storage.WriteAtomicFile(fs, formatFileName(state.ID, stateSuffix), data)
 }
