@@ -10,6 +10,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/replication/recovery"
 	"github.com/escrowd/escrowd/internal/storage"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 )
 
 // originFileName is the file that holds the fileOrigin as of the last start.
@@ -18,18 +19,20 @@ const originFileName = "origin"
 // ListOriginFiles returns the names of the files that reveal a copy. Without all of them, it counts as the original.
 func ListOriginFiles() []string { return append([]string{originFileName}, restoreMarkerNames...) }
 
-// fileOrigin tells a data directory from a copy of its files, which has the same bytes but other birth times. It cannot
-// see a snapshot of the volume, and restoreMarker.go covers restores that keep the identity file's inode. Each field is 0 if it is unknown.
+// fileOrigin tells a data directory from a copy of its files, which has the same bytes but other birth times. It sees
+// a snapshot only in a new volume, and restoreMarker.go covers restores that keep the identity file's inode. Each field is 0 if it is unknown.
 type fileOrigin struct {
 	IdentityBirth int64
 	// SegmentBirth is the latest of the WAL segments that were born after their last modification. Such a file is
 	// a copy with its original's time, as from rsync, which leaves the unchanged identity file alone.
 	SegmentBirth int64
+	// Volume is absent from the files of earlier releases, which ignore it.
+	Volume disk.VolumeID
 }
 
 func (origin fileOrigin) isCopyOf(saved fileOrigin) bool {
 	isKnown := origin.IdentityBirth != 0 && saved.IdentityBirth != 0
-	return isKnown && (origin.IdentityBirth != saved.IdentityBirth || origin.SegmentBirth > saved.SegmentBirth)
+	return origin.Volume.DiffersFrom(saved.Volume) || isKnown && (origin.IdentityBirth != saved.IdentityBirth || origin.SegmentBirth > saved.SegmentBirth)
 }
 
 func (m *ReplicaManager) findOrigin() (origin fileOrigin, err error) {
@@ -37,6 +40,7 @@ func (m *ReplicaManager) findOrigin() (origin fileOrigin, err error) {
 	if err != nil {
 		return origin, err
 	}
+	origin.Volume = disk.GetVolumeID(m.config.FS)
 	for _, name := range names {
 		if isSegment := strings.HasPrefix(name, "wal-") && strings.HasSuffix(name, ".log"); !isSegment && name != identityName {
 			continue
@@ -62,7 +66,7 @@ func (m *ReplicaManager) loadOrigin() (saved fileOrigin, err error) {
 		return saved, nil
 	}
 	if err == nil {
-		_, err = binary.Decode(data, binary.LittleEndian, &saved)
+		_, err = binary.Decode(append(data, make([]byte, binary.Size(saved.Volume))...), binary.LittleEndian, &saved)
 	}
 	return saved, err
 }
@@ -126,13 +130,14 @@ func (m *ReplicaManager) beginRestoreMarker() (err error) {
 func (m *ReplicaManager) saveOriginOfCopy() {
 	m.restoreMarker.isWriting = true
 	walSequence := m.log.wal.GetDurableSequence()
+	var hasBirthTimes bool
 	var restoreMarkerErr error
 	m.config.Executor.Submit(func() (err error) {
-		_, restoreMarkerErr, err = m.saveOrigin(walSequence)
+		hasBirthTimes, restoreMarkerErr, err = m.saveOrigin(walSequence)
 		return err
 	}, func(err error) {
 		m.setError(err)
-		m.restoreMarker = restoreMarker{isEnabled: true}
+		m.restoreMarker = restoreMarker{isEnabled: hasBirthTimes}
 		m.finishRestoreMarker(restoreMarkerErr)
 	})
 }
@@ -141,13 +146,17 @@ func (m *ReplicaManager) saveOriginOfCopy() {
 func (m *ReplicaManager) saveOrigin(walSequence uint64) (hasBirthTimes bool, restoreMarkerErr, err error) {
 	saved, loadErr := m.loadOrigin()
 	origin, findErr := m.findOrigin()
-	if err := errors.Join(loadErr, findErr); err != nil || origin.IdentityBirth == 0 {
+	if err := errors.Join(loadErr, findErr); err != nil {
 		return false, nil, err
 	}
-	restoreMarkerErr = recreateCanaries(m.config.FS, walSequence)
+	if hasBirthTimes = origin.IdentityBirth != 0; hasBirthTimes {
+		restoreMarkerErr = recreateCanaries(m.config.FS, walSequence)
+	} else {
+		origin.IdentityBirth, origin.SegmentBirth = saved.IdentityBirth, saved.SegmentBirth // A later start may see them again.
+	}
 	data, err := binary.Append(nil, binary.LittleEndian, origin)
 	if err == nil && origin != saved {
 		err = storage.WriteAtomicFile(m.config.FS, originFileName, data)
 	}
-	return true, restoreMarkerErr, err
+	return hasBirthTimes, restoreMarkerErr, err
 }

@@ -63,6 +63,7 @@ type testNode struct {
 	id                         topology.NodeID
 	fs                         *disk.MemoryFS
 	births                     map[string]int64 // If it is not nil, fs has birth times. See timedFS.
+	volumeID                   disk.VolumeID
 	watermarks                 MemoryWatermarks
 	manager                    *ReplicaManager
 	minDiskDelay, maxDiskDelay time.Duration
@@ -256,6 +257,9 @@ func (n *testNode) getConfig() Config {
 	var fs disk.FS = n.fs
 	if n.births != nil {
 		fs = timedFS{n.fs, n.births}
+	}
+	if n.volumeID != (disk.VolumeID{}) {
+		fs = volumeFS{fs, n.volumeID}
 	}
 	return Config{
 		GetClusterVersion: func() protocol.Version { return protocol.SupportedVersions.Max },
