@@ -63,6 +63,9 @@ func (server *Server) checkDeletion(pool string) protocol.Code {
 		return protocol.CodeRightsUnreachable
 	case audit.Totals.HadDetachedHandoff || time.Since(startedAt) >= protocol.RecentCreditInterval:
 		// Allocated may include a release that completed before the audit.
+	case audit.Totals.Allocated > 0 && audit.Totals.HasFrozenShard:
+		// Its lost commits may have returned those units.
+		return protocol.CodeRecovering
 	case audit.Totals.Allocated > 0:
 		// No shard's Allocated changes while their sum is 0, so readings from different instants prove this too.
 		return protocol.CodePoolInUse

@@ -48,3 +48,20 @@ func TestAuditThatMayLackAReleaseRefusesNoDeletion(t *testing.T) {
 	})
 	fixture.sendCall("DELETE /v1/pools/show", "").assertContains(t, http.StatusNoContent, "")
 }
+
+// The frozen shard may have lost the cancel of the allocated units, and the origin would save a refusal.
+func TestAuditWithAFrozenShardDefersADeletion(t *testing.T) {
+	fixture := startFixture(t, func(request protocol.Request) protocol.Response {
+		if request.Operation == protocol.OperationDeletePool {
+			t.Errorf("the origin got rejection=%v, expected no request", request.Query.Rejection)
+		}
+		response := respondWithSuccess(request)
+		if request.Operation == protocol.OperationReadPools {
+			for index := range response.Report.Pools {
+				response.Report.Pools[index].HasFrozenShard = true
+			}
+		}
+		return response
+	})
+	fixture.sendCall("DELETE /v1/pools/show", "").assertContains(t, http.StatusServiceUnavailable, `"reason":"recovering"`)
+}
