@@ -90,6 +90,9 @@ func MakeSaleCall(request *Request) SaleCall {
 	}
 }
 
+// IsClose reports whether the call closes the pool for every channel.
+func (call *SaleCall) IsClose() bool { return !call.IsOpen && !call.IsSchedule && !call.IsPlacement }
+
 // HasSameParameters ignores the ids and the stamps.
 func (call *SaleCall) HasSameParameters(other SaleCall) bool {
 	return call.IsOpen == other.IsOpen && call.IsPlacement == other.IsPlacement && slices.Equal(call.SiteWeights, other.SiteWeights) &&

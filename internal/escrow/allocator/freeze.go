@@ -47,6 +47,14 @@ func (leader *leader) isIDFrozen(id string) bool {
 	return leader.ledger.IsFrozen() && !strings.HasPrefix(id, leader.ownIDPrefix)
 }
 
+// getFreezeStartMillis returns 0 at an active shard.
+func (leader *leader) getFreezeStartMillis() int64 {
+	if !leader.ledger.IsFrozen() {
+		return 0
+	}
+	return leader.ledger.GetIdentity().StartedAtMillis
+}
+
 // deferUntilSettled reports whether it has taken over a call at a frozen shard.
 func (leader *leader) deferUntilSettled(current *call) bool {
 	if !leader.needsSettlement(&current.request) && !leader.awaitsInheritedSale(&current.request) || failpoint.IsEnabled("inherited_id_decided") {
@@ -71,10 +79,10 @@ func (leader *leader) needsSettlement(request *protocol.Request) bool {
 	case operation == protocol.OperationReadPools || operation == protocol.OperationReadChanges:
 		return false
 	case operation.IsSaleCall():
-		// Without a survivor, the call may repeat a lost one, and undo a later close. No shard has units to sell meanwhile.
+		// The call may repeat a lost one, and undo a later close. A survivor can tell. Without one, no shard has units to sell.
 		account := leader.ledger.GetPool(request.Pool)
 		_, isKnown := account.FindSaleCall(request.Query.SaleCallID)
-		return account == nil || !isKnown && operation != protocol.OperationClosePool && len(leader.listSalePeers()) == 0
+		return account == nil || !isKnown && operation != protocol.OperationClosePool
 	case operation.GetProperties().Executor != protocol.ExecutorHome && operation != protocol.OperationExpire:
 		return true
 	case !leader.isIDFrozen(request.ID):

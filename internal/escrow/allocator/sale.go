@@ -61,7 +61,8 @@ func (controller *saleController) executeSaleCall(current *call) {
 	case controller.rejectIfSpaceIsLow(current, protocol.SpaceRefusesCompletions):
 		return
 	default:
-		account.AddSaleCall(id, requested, controller.now.WallMillis, controller.shard)
+		// A settlement recognizes the calls since the recovery by their stamps, also if this leader's clock is behind.
+		account.AddSaleCall(id, requested, max(controller.now.WallMillis, controller.getFreezeStartMillis()), controller.shard)
 		controller.applySaleChange(pool, sale.GetStatus())
 	}
 	if parked := controller.calls.parkCall(pool, current); parked != nil {

@@ -21,8 +21,9 @@ type poolSum struct {
 	importedUnits int64
 	// deletionLine is that of the file's first acknowledged deletion, or 0.
 	deletionLine int
-	// hasLostSaleCall says that only the file has a call in Sales.
+	// hasLostSaleCall says that originSale lacks a call that the file lists as a success.
 	hasLostSaleCall bool
+	originSale      *protocol.Sale
 	// frozenShards have a part of the pool, and tombstoneShards its tombstone.
 	frozenShards, tombstoneShards []topology.ShardID
 }
@@ -65,7 +66,7 @@ func (s *settlement) pollShards() error {
 		return nil
 	}))
 	if err = cmp.Or(err, s.checkMapVersion(), s.addRecordedPools()); err == nil {
-		s.addRecordedSales()
+		err = s.addRecordedSales()
 		s.locateCompactedDeletions()
 	}
 	return err
@@ -167,7 +168,7 @@ func (s *settlement) addPart(shard topology.ShardID, phase protocol.RecoveryPhas
 	pool.OverdraftSites |= part.OverdraftSites
 	pool.addSale(part.Sale)
 	if shard == s.Cluster.GetOrigin(part.Pool) {
-		pool.hasCreation = !part.LacksCreation
+		pool.hasCreation, pool.originSale = !part.LacksCreation, part.Sale
 		return
 	}
 	if phase != protocol.PhaseActive {
@@ -202,8 +203,9 @@ func (s *settlement) planCreations() (imports []*plannedImport) {
 // settlePools frees each surplus, and gives every shard the tombstones and sales that it may have missed.
 func (s *settlement) settlePools() error {
 	byShard, shards := map[topology.ShardID][]*protocol.Settlement{}, s.listShards()
-	// Every part of a pool gets a lost close before the origin frees the surplus.
+	// Every part of a pool gets a lost close before the origin, which frees the surplus, and whose sale tells a repeat what is left to do.
 	salesByShard := map[topology.ShardID][]*protocol.Settlement{}
+	survivors := slices.DeleteFunc(slices.Clone(shards), s.isFrozen)
 	for _, pool := range s.listPools() {
 		var targets []topology.ShardID
 		switch {
@@ -213,6 +215,9 @@ func (s *settlement) settlePools() error {
 			targets = append(slices.Clip(pool.frozenShards), s.Cluster.GetOrigin(pool.Pool))
 			if parentOrigin := s.Cluster.GetOrigin(pool.parent); pool.parent != "" && s.isFrozen(parentOrigin) {
 				targets = append(targets, parentOrigin) // It registers the child again.
+			}
+			if pool.hasLostSaleCall {
+				targets = slices.Compact(slices.Sorted(slices.Values(slices.Concat(targets, survivors))))
 			}
 		}
 		for _, shard := range targets {

@@ -2,73 +2,185 @@ package disaster
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
-// addRecordedSales restores the acknowledged opens, closes, schedules and placements that no shard has.
-func (s *settlement) addRecordedSales() {
-	byPool := map[string][]*protocol.Request{}
-	for index := range s.options.Calls {
-		if call := &s.options.Calls[index]; call.Request.Operation.IsSaleCall() && call.IsSuccess() {
-			byPool[call.Request.Pool] = append(byPool[call.Request.Pool], &call.Request)
-		}
-	}
-	for name, requests := range byPool {
-		if pool := s.getPool(name); !pool.IsDeleted {
-			pool.addLostSaleCalls(requests, s.startedAtMillis, len(s.frozenShards) < len(s.listShards()))
-		}
-	}
+// "Sale calls" in spec/settlement.md.
+
+// listedSaleCall has executed between firstLine, which may be an unanswered attempt, and successLine, which is its first success or 0.
+type listedSaleCall struct {
+	protocol.SaleCall
+	firstLine, successLine int
 }
 
-// addLostSaleCalls stamps them in the order of the file, above the inherited calls and below those since the recovery. An
-// unknown call that precedes a known one of its kind is superseded, and gets a stamp below all others. A call since the
-// recovery that precedes a lost one is a repeat, so it is stamped again: a merge keeps the lower stamp. Unless hasSurvivor,
-// so is one that precedes a call since the recovery with a lower stamp. That later line can also be a replay, so this rule
-// never moves a close, and moves nothing for an open.
-func (pool *poolSum) addLostSaleCalls(requests []*protocol.Request, startedAtMillis int64, hasSurvivor bool) {
-	knownMillis, isInherited, isListed := map[[16]byte]int64{}, map[[16]byte]bool{}, map[[16]byte]bool{}
-	var latestMillis int64
-	for _, sale := range pool.Sales {
-		for _, call := range sale.Calls {
-			if knownMillis[call.IDHash] = min(cmp.Or(knownMillis[call.IDHash], math.MaxInt64), call.TimeMillis); call.TimeMillis < startedAtMillis {
-				isInherited[call.IDHash], latestMillis = true, max(latestMillis, call.TimeMillis)
+// saleEvidence is what orders a call that only the file has against those that the shards have.
+type saleEvidence struct {
+	startedAtMillis int64
+	hasSurvivor     bool
+	// isFirstTotalLoss says that no shard survives and that no earlier recovery has lost a call, so every inherited call precedes every lost one.
+	isFirstTotalLoss bool
+}
+
+func (s *settlement) collectSaleEvidence() saleEvidence {
+	hasSurvivor := len(s.frozenShards) < len(s.listShards())
+	recoveries := slices.DeleteFunc(slices.Clone(s.Cluster.Recoveries), func(recovery topology.Recovery) bool { return len(recovery.Shards) == 0 })
+	return saleEvidence{s.startedAtMillis, hasSurvivor, !hasSurvivor && len(recoveries) == 1 && s.startedAtMillis != math.MaxInt64}
+}
+
+// addRecordedSales restores the acknowledged opens, closes, schedules and placements that no shard has.
+func (s *settlement) addRecordedSales() error {
+	var errs []error
+	byPool, evidence := groupSaleCalls(s.options.Calls), s.collectSaleEvidence()
+	for _, name := range slices.Sorted(maps.Keys(byPool)) {
+		if pool := s.getPool(name); !pool.IsDeleted && len(errs) < maxListedErrors {
+			if err := pool.addLostSaleCalls(byPool[name], evidence); err != nil {
+				errs = append(errs, err)
 			}
 		}
 	}
-	var calls []protocol.SaleCall
-	for _, request := range requests {
-		call := protocol.MakeSaleCall(request)
-		if call.ID, call.IDHash, call.IsApplied = request.Query.SaleCallID, ledger.HashSaleCallID(request.Query.SaleCallID), true; !isListed[call.IDHash] {
-			calls, isListed[call.IDHash] = append(calls, call), true
-		}
-	}
-	lost, isSuperseded, hasLaterLostCall := &protocol.Sale{}, map[bool]bool{}, map[bool]bool{}
-	minLaterMillis := map[bool]int64{false: math.MaxInt64, true: math.MaxInt64}
-	for index, call := range slices.Backward(calls) {
-		millis, isKnown := knownMillis[call.IDHash]
-		isClose := !call.IsOpen && !call.IsSchedule && !call.IsPlacement
-		isRepeat := hasLaterLostCall[call.IsPlacement] || !hasSurvivor && !isClose && millis > minLaterMillis[call.IsPlacement]
-		if isKnown && (isInherited[call.IDHash] || !isRepeat) {
-			// The line of an inherited open can be a replay that followed a lost close.
-			isSuperseded[call.IsPlacement] = isSuperseded[call.IsPlacement] || !isInherited[call.IDHash] || !call.IsOpen
-			if !isInherited[call.IDHash] && !call.IsOpen {
-				minLaterMillis[call.IsPlacement] = min(minLaterMillis[call.IsPlacement], millis)
-			}
+	return errors.Join(errs...)
+}
+
+// groupSaleCalls returns one element per id for each pool, in the order of the first lines.
+func groupSaleCalls(lines []RecordedCall) map[string][]*listedSaleCall {
+	byPool, byID := map[string][]*listedSaleCall{}, map[[2]string]*listedSaleCall{}
+	for index := range lines {
+		line, request := &lines[index], &lines[index].Request
+		if !request.Operation.IsSaleCall() || !line.IsSuccess() && !line.IsUncertain() {
 			continue
 		}
-		hasLaterLostCall[call.IsPlacement] = true
-		if call.TimeMillis = int64(index) + 1; !isSuperseded[call.IsPlacement] {
-			call.TimeMillis += latestMillis
+		key := [2]string{request.Pool, request.Query.SaleCallID}
+		if byID[key] == nil {
+			byID[key] = &listedSaleCall{firstLine: line.LineNumber}
+			byPool[request.Pool] = append(byPool[request.Pool], byID[key])
 		}
-		lost.Calls = append(lost.Calls, call)
+		if call := byID[key]; call.successLine == 0 {
+			call.SaleCall = protocol.MakeSaleCall(request)
+			call.ID, call.IDHash, call.IsApplied = key[1], ledger.HashSaleCallID(key[1]), true
+			if line.IsSuccess() {
+				call.successLine = line.LineNumber
+			}
+		}
 	}
-	if pool.hasLostSaleCall = len(lost.Calls) > 0; pool.hasLostSaleCall {
-		slices.SortFunc(lost.Calls, protocol.CompareSaleCalls)
-		lost.DropSupersededIDs()
-		pool.Sales = append(pool.Sales, *lost)
+	return byPool
+}
+
+func (pool *poolSum) addLostSaleCalls(listed []*listedSaleCall, evidence saleEvidence) error {
+	originHasCall := map[[16]byte]bool{}
+	for _, call := range cmp.Or(pool.originSale, &protocol.Sale{}).Calls {
+		originHasCall[call.IDHash] = true
+	}
+	pool.hasLostSaleCall = slices.ContainsFunc(listed, func(call *listedSaleCall) bool { return call.successLine != 0 && !originHasCall[call.IDHash] })
+	restored := protocol.Sale{}
+	for _, isPlacement := range []bool{false, true} {
+		known := map[[16]byte]protocol.SaleCall{}
+		for _, sale := range pool.Sales {
+			for _, call := range sale.Calls {
+				if other, found := known[call.IDHash]; call.IsPlacement == isPlacement && (!found || protocol.CompareSaleCalls(call, other) < 0) {
+					known[call.IDHash] = call
+				}
+			}
+		}
+		calls, err := evidence.stampLostCalls(known, slices.DeleteFunc(slices.Clone(listed), func(call *listedSaleCall) bool { return call.IsPlacement != isPlacement }))
+		if err != nil {
+			return fmt.Errorf("pool=%q %w", pool.Pool, err)
+		}
+		restored.Calls = append(restored.Calls, calls...)
+	}
+	if len(restored.Calls) > 0 {
+		slices.SortFunc(restored.Calls, protocol.CompareSaleCalls)
+		restored.DropSupersededIDs()
+		pool.Sales = append(pool.Sales, restored)
+	}
+	return nil
+}
+
+// stampLostCalls takes the calls of one kind. Only the call in force matters, so all others get stamps below every known one.
+func (evidence saleEvidence) stampLostCalls(known map[[16]byte]protocol.SaleCall, listed []*listedSaleCall) (stamped []protocol.SaleCall, err error) {
+	lost := evidence.listLostCalls(known, listed)
+	if len(lost) == 0 {
+		return nil, nil
+	}
+	for _, call := range lost {
+		delete(known, call.IDHash)
+	}
+	last, lastMillis := selectLastCall(lost), int64(len(lost))+1
+	if len(known) > 0 {
+		inForce := slices.MaxFunc(slices.Collect(maps.Values(known)), protocol.CompareSaleCalls)
+		index := slices.IndexFunc(listed, func(call *listedSaleCall) bool { return call.IDHash == inForce.IDHash })
+		if index >= 0 && !last.HasSameParameters(inForce) && evidence.isOrderAmbiguous(last, listed[index], &inForce) {
+			return nil, fmt.Errorf("line=%d id=%q is ambiguous: no shard has it, and it can precede or follow id=%q of line=%d. Remove its lines. "+
+				"If it must be in force, send it again: a close before the settlement, any other call after it", last.successLine, last.ID, listed[index].ID, listed[index].firstLine)
+		}
+		if lastMillis = max(lastMillis, inForce.TimeMillis+1); evidence.isSinceRecovery(&inForce) {
+			last = nil
+		}
+	}
+	for index, call := range lost {
+		if call.TimeMillis = int64(index) + 1; call == last {
+			call.TimeMillis = lastMillis
+		}
+		stamped = append(stamped, call.SaleCall)
+	}
+	return stamped, nil
+}
+
+// isSinceRecovery uses that a frozen shard stamps only closes, whatever the clock of a retired one has shown.
+func (evidence saleEvidence) isSinceRecovery(call *protocol.SaleCall) bool {
+	return call.TimeMillis >= evidence.startedAtMillis && (evidence.hasSurvivor || call.IsClose())
+}
+
+// listLostCalls includes each close that had succeeded before a lost call, and has executed again since the recovery. A merge keeps
+// its lower stamp. A survivor has the original stamp of every call that has succeeded.
+func (evidence saleEvidence) listLostCalls(known map[[16]byte]protocol.SaleCall, listed []*listedSaleCall) []*listedSaleCall {
+	lastLostLine := 0
+	for _, call := range listed {
+		if _, isKnown := known[call.IDHash]; !isKnown {
+			lastLostLine = max(lastLostLine, call.successLine)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(listed), func(call *listedSaleCall) bool {
+		saved, isKnown := known[call.IDHash]
+		isRepeat := !evidence.hasSurvivor && evidence.isSinceRecovery(&saved) && call.successLine < lastLostLine
+		return call.successLine == 0 || isKnown && !isRepeat
+	})
+}
+
+// selectLastCall returns, of the calls that can have executed last, the one that sells least.
+func selectLastCall(calls []*listedSaleCall) *listedSaleCall {
+	rankCall := func(call *listedSaleCall) int {
+		switch {
+		case call.successLine < calls[len(calls)-1].firstLine:
+			return 0
+		case call.IsOpen:
+			return 1
+		case call.IsClose():
+			return 3
+		default:
+			return 2
+		}
+	}
+	return slices.MaxFunc(calls, func(left, right *listedSaleCall) int {
+		return cmp.Or(cmp.Compare(rankCall(left), rankCall(right)), cmp.Compare(left.successLine, right.successLine))
+	})
+}
+
+// isOrderAmbiguous reports whether the lines of a lost and a known call contradict the order that the stamp of the known one implies.
+func (evidence saleEvidence) isOrderAmbiguous(lost, known *listedSaleCall, saved *protocol.SaleCall) bool {
+	switch {
+	case evidence.isSinceRecovery(saved):
+		return known.successLine != 0 && known.successLine < lost.firstLine
+	case evidence.isFirstTotalLoss: // The later line is a replay. That inference may close a pool, but never opens one.
+		return known.firstLine > lost.successLine && !lost.IsClose()
+	default:
+		return max(known.firstLine, known.successLine) > lost.firstLine
 	}
 }

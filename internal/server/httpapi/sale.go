@@ -41,17 +41,23 @@ func makeSaleHandler(operation protocol.Operation, logMessage string) func(*Serv
 	}
 }
 
-// executeSaleCall tries one shard after another while they are unreachable, or have no part of the pool.
+// executeSaleCall tries one shard after another while they are unreachable or frozen, or have no part of the pool.
 func (server *Server) executeSaleCall(request protocol.Request) *protocol.Response {
-	startedAt, responses := time.Now(), make([]protocol.Response, 1)
+	startedAt, responses, refusalCode := time.Now(), make([]protocol.Response, 1), protocol.CodeHomeUnreachable
 	for _, shard := range listSaleShards(server.backend.GetCluster(), request.Pool, server.backend.GetNodeID().GetSiteIndex()) {
 		request.Query = new(*request.Query)
 		request.Query.Shard = shard
 		server.backend.Execute([]protocol.Request{request}, responses)
-		if responses[0].Code != protocol.CodeHomeUnreachable || time.Since(startedAt) > saleFailoverTimeout {
+		if code := responses[0].Code; code == protocol.CodeRecovering {
+			refusalCode = code
+		} else if code != protocol.CodeHomeUnreachable {
+			return &responses[0]
+		}
+		if time.Since(startedAt) > saleFailoverTimeout {
 			break
 		}
 	}
+	responses[0].Code = refusalCode
 	return &responses[0]
 }
 

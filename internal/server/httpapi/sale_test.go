@@ -42,3 +42,19 @@ func TestClosedPoolInGrantAndBatch(t *testing.T) {
 	}
 	fixture.sendCall("POST /v1/batch", `{"requests":[{"op":"grant","id":"a","pool":"show","quantity":1}]}`).assertContains(t, 200, `"status":423`)
 }
+
+func TestSaleCallLeavesAFrozenSite(t *testing.T) {
+	for survivorCode, expectedText := range map[protocol.Code]string{protocol.CodeOK: `"open":true`, protocol.CodeHomeUnreachable: `"reason":"recovering"`} {
+		fixture := startFixture(t, func(request protocol.Request) protocol.Response {
+			if request.Query.Shard.GetSiteIndex() == 0 {
+				return protocol.Response{Code: protocol.CodeRecovering}
+			}
+			return protocol.Response{Code: survivorCode}
+		})
+		expectedStatus := 503
+		if survivorCode == protocol.CodeOK {
+			expectedStatus = 200
+		}
+		fixture.sendCall("POST /v1/pools/show/open", "", "Idempotency-Key: a").assertContains(t, expectedStatus, expectedText)
+	}
+}

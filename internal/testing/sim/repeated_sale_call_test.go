@@ -58,46 +58,45 @@ func TestReplayOfAnInheritedOpenUndoesNoCloseInTheSettlement(t *testing.T) {
 	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
 }
 
-// settleLostCallBeforeReplay lists a lost call, and then the replay of an inherited one. It returns the code of a new grant.
-func settleLostCallBeforeReplay(t *testing.T, inheritedOperation, lostOperation protocol.Operation) protocol.Code {
+// loseCallBeforeReplay returns the lines of a lost call, and of the later replay of an inherited one.
+func loseCallBeforeReplay(t *testing.T, inheritedOperation, lostOperation protocol.Operation) (_ *scenario, lost, replay disaster.RecordedCall) {
 	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
 	inherited := scenario.recordWrite(0, scenario.makeSiteSaleCall(inheritedOperation, "inherited", 0))
 	scenario.RunFor(witnessDelay)
 	restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
-	lost := scenario.recordWrite(0, scenario.makeSiteSaleCall(lostOperation, "lost", 0))
+	lost = scenario.recordWrite(0, scenario.makeSiteSaleCall(lostOperation, "lost", 0))
 	scenario.rollBackSite(restoreDisks)
 	scenario.RunFor(witnessDelay)
-	scenario.settle(makeFile(lost, scenario.recordWrite(0, inherited.Request)))
-	return scenario.submitOnce(0, makeGrant(scenario.MakeID(0), 1)).Response.Code
+	return scenario, lost, scenario.recordWrite(0, inherited.Request)
 }
 
 func TestReplayOfAnInheritedOpenSupersedesNoLostClose(t *testing.T) {
 	t.Parallel()
-	if code := settleLostCallBeforeReplay(t, protocol.OperationOpenPool, protocol.OperationClosePool); code != protocol.CodePoolClosed {
-		t.Fatalf("code=%v, expected %v", code, protocol.CodePoolClosed)
-	}
+	scenario, lost, replay := loseCallBeforeReplay(t, protocol.OperationOpenPool, protocol.OperationClosePool)
+	scenario.settle(makeFile(lost, replay))
+	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
 }
 
-// See journal/bug-repeated-sale-call-before-settlement.md.
-func TestKnownBugReplayOfAnInheritedCloseSupersedesALostOpen(t *testing.T) {
+func TestReplayOfAnInheritedCloseSupersedesNoLostOpen(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the pool is closed", func(t *testing.T) {
-		if settleLostCallBeforeReplay(t, protocol.OperationClosePool, protocol.OperationOpenPool) == protocol.CodePoolClosed {
-			t.Fatal("the pool is closed")
-		}
-	})
+	scenario, lost, replay := loseCallBeforeReplay(t, protocol.OperationClosePool, protocol.OperationOpenPool)
+	scenario.expectRefusedSettlement(makeFile(lost, replay), `line=1 id="lost" is ambiguous`)
+	scenario.settle(makeFile(makeUnansweredCall(replay.Request), lost, replay))
+	scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
 }
 
 func TestReplayOfAnOpenUndoesNoCloseAfterASecondRecovery(t *testing.T) {
 	t.Parallel()
 	scenario, open, _ := repeatOpenAfterSecondRecovery(t)
 	closing := scenario.recordWrite(1, scenario.makeSiteSaleCall(protocol.OperationClosePool, "second-close", 1))
-	scenario.settle(makeFile(closing, scenario.recordWrite(1, open.Request)))
+	repeat := scenario.submitOnce(scenario.ListSiteNodes(1)[0], open.Request)
+	scenario.settle(makeFile(open, closing, makeLine(open.Request, &repeat.Response)))
+	scenario.require(scenario.expectCode(protocol.CodeOK, 1, open.Request).Response.Replayed, "the open has executed again")
 	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
 }
 
-// repeatOpenAfterSecondRecovery loses an open with every site. Site 1 is recovered once more, and so takes the frozen
-// site 0 for a survivor. It gets a close, and then the repeat of the open.
+// repeatOpenAfterSecondRecovery loses an open with every site. Site 1 is recovered once more, so the frozen site 0
+// has a lower recovery number. Site 1 gets a close, and then the repeat of the open.
 func repeatOpenAfterSecondRecovery(t *testing.T) (_ *scenario, open, closing disaster.RecordedCall) {
 	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
 	scenario.RunFor(witnessDelay)
@@ -124,27 +123,38 @@ func TestRepeatOfALostOpenUndoesNoListedCloseAfterASecondRecovery(t *testing.T) 
 	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
 }
 
-// See journal/bug-repeated-sale-call-before-settlement.md.
-func TestKnownBugRepeatOfALostOpenUndoesAnUnlistedCloseAfterASecondRecovery(t *testing.T) {
+func TestRepeatOfALostOpenUndoesNoUnlistedCloseAfterASecondRecovery(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the pool is open", func(t *testing.T) {
-		scenario, open, _ := repeatOpenAfterSecondRecovery(t)
-		scenario.settle(makeFile(open))
-		scenario.require(scenario.submitOnce(0, makeGrant(scenario.MakeID(0), 1)).Response.Code != protocol.CodeOK, "the pool is open")
-	})
+	scenario, open, _ := repeatOpenAfterSecondRecovery(t)
+	scenario.settle(makeFile(open))
+	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
 }
 
-// See journal/bug-repeated-sale-call-before-settlement.md.
-func TestKnownBugRepeatOfALostCloseOutlastsANewOpenAfterASecondRecovery(t *testing.T) {
+func TestRepeatOfALostCloseUndoesNoNewOpenAfterASecondRecovery(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the pool is closed", func(t *testing.T) {
-		scenario, _, _ := repeatOpenAfterSecondRecovery(t)
-		// No shard has this close, as if it were lost.
-		lost := makeLine(scenario.makeSiteSaleCall(protocol.OperationClosePool, "lost", 1), nil)
-		open := scenario.recordWrite(1, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "new", 1))
-		scenario.recordWrite(1, lost.Request)
-		scenario.settle(makeFile(lost, open))
-		scenario.require(scenario.submitOnce(0, makeGrant(scenario.MakeID(0), 1)).Response.Code != protocol.CodePoolClosed, "the pool is closed")
+	scenario, _, _ := repeatOpenAfterSecondRecovery(t)
+	// No shard has this close, as if it were lost.
+	lost := makeLine(scenario.makeSiteSaleCall(protocol.OperationClosePool, "lost", 1), nil)
+	open := scenario.makeSiteSaleCall(protocol.OperationOpenPool, "new", 1)
+	attempt := scenario.submitOnce(scenario.ListSiteNodes(1)[0], open)
+	scenario.recordWrite(1, lost.Request)
+	scenario.settle(makeFile(lost, makeLine(open, &attempt.Response)))
+	scenario.recordWrite(1, open)
+	scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
+}
+
+// See journal/bug-repeated-sale-call-before-settlement.md. The file lacks the open's unanswered first attempt.
+func TestKnownBugReplayOfALostOpenWithoutItsFirstAttemptUndoesALostClose(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the pool sells", func(t *testing.T) {
+		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+		scenario.RunFor(witnessDelay)
+		restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+		open := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0))
+		closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+		scenario.rollBackSite(restoreDisks)
+		scenario.settle(makeFile(closing, open))
+		scenario.require(scenario.Execute(0, makeGrant(scenario.MakeID(0), 1)).Response.Code != protocol.CodeOK, "the pool sells")
 	})
 }
 

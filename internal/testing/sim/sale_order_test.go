@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/disaster"
+)
+
+// makePendingClose returns the line of a close that no shard has, as if a lost site had saved it during a cut.
+func (scenario *scenario) makePendingClose(siteIndex int) disaster.RecordedCall {
+	return makeLine(scenario.makeSiteSaleCall(protocol.OperationClosePool, "pending", siteIndex), &protocol.Response{Code: protocol.CodeOK})
+}
+
+func TestListedPendingCloseReachesTheSurvivingSite(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		scenario, lostSite := newScenario(t, Config{Seed: seed + 1, ShardCounts: []int{3, 3}}, 90), int(seed%2)
+		scenario.RunFor(witnessDelay)
+		scenario.replaceSite(lostSite)
+		err := errInterrupted
+		for scenario.loss.interruptProbability = 0.02 * float64(seed/2); errors.Is(err, errInterrupted); scenario.loss.interruptProbability *= 0.8 {
+			_, err = scenario.Settle(makeFile(scenario.makePendingClose(lostSite)))
+		}
+		scenario.require(err == nil, "settle: %v", err)
+		scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
+	}
+}
+
+func TestPendingCloseUndoesNoOpenOfASurvivingSite(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
+	open := scenario.recordWrite(1, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 1))
+	scenario.RunFor(witnessDelay)
+	scenario.replaceSite(0)
+	for _, openLine := range []disaster.RecordedCall{open, makeUnansweredCall(open.Request)} {
+		scenario.expectRefusedSettlement(makeFile(scenario.makePendingClose(0), openLine), `line=1 id="pending" is ambiguous`)
+	}
+	scenario.settle(makeFile(open))
+	scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
+}
+
+func TestCloseThatAnEarlierSettlementOmittedUndoesNoLaterOpen(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+	scenario.RunFor(witnessDelay)
+	restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+	closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+	scenario.rollBackSite(restoreDisks)
+	scenario.settle(makeFile())
+	open := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0))
+	scenario.RunFor(witnessDelay)
+	scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
+	scenario.expectRefusedSettlement(makeFile(closing, open), `line=1 id="close" is ambiguous`)
+	scenario.settle(makeFile(open))
+	scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
+}
+
+// The open's first attempt got no response, so its success can be a replay that followed the close.
+func TestReplayOfALostOpenUndoesNoLostClose(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+	scenario.RunFor(witnessDelay)
+	restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+	open := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0))
+	closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+	replay := scenario.recordWrite(0, open.Request)
+	scenario.rollBackSite(restoreDisks)
+	scenario.settle(makeFile(makeUnansweredCall(open.Request), closing, replay))
+	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
+}
