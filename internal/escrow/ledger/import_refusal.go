@@ -47,14 +47,15 @@ func (current *importer) skipCallsOnClosedID() error {
 	if !current.hasScopedClosure {
 		endLine = min(endLine, closureLine)
 	}
-	grant := current.record.Describe(current.id)
+	// The closure before a lost grant is lost too, and the grant's response can overtake that of the closing call.
+	grant, isGrantLost := current.record.Describe(current.id), current.result.AddedCount > 0
 	current.mayHaveForeignCalls = current.hasScopedClosure ||
 		slices.ContainsFunc(current.imported.SharedScopes, func(scope protocol.GrantScope) bool { return !scope.HasGrant(&grant) })
 	for index := 0; err == nil && index < len(calls); index++ {
 		call := &calls[index]
 		current.isApplied[index] = current.isApplied[index] || call.IsUncertain() && call.LineNumber < endLine
 		isWholeReturn := call.Response == nil && call.IsUnprovenReturn() && call.Request.Quantity == 0 // A closed id accepts no other.
-		if current.mayHaveForeignCalls && isWholeReturn && (current.hasScopedClosure || call.LineNumber < grantLine) {
+		if current.mayHaveForeignCalls && isWholeReturn && (current.hasScopedClosure || isGrantLost || call.LineNumber < grantLine) {
 			var isSaved bool
 			if isSaved, err = current.isCallSaved(call); err == nil && !isSaved {
 				current.callIndex, err = index, errAmbiguousScope

@@ -5,7 +5,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // makeSharedFile is makeFile in a cluster that has the token of restrictToOtherPools.
@@ -29,7 +28,7 @@ func TestSettlementRefusesABodylessCancelThatAnotherScopeMayHaveSent(t *testing.
 	scenario.dropCopyMessages(0)
 	response := scenario.recordWrite(0, restrictToOtherPools(makeCancel(lost.ID))).Response
 	lostLine, cancelledLine := scenario.recordWrite(0, lost), scenario.recordWrite(0, cancelled)
-	scenario.recordWrite(0, makeCancel(cancelled.ID))
+	cancelLine := scenario.recordWrite(0, makeCancel(cancelled.ID))
 	scenario.network.observePacket = nil
 	scenario.replaceSite(0)
 
@@ -37,7 +36,7 @@ func TestSettlementRefusesABodylessCancelThatAnotherScopeMayHaveSent(t *testing.
 	// The inherited closure is a sign too, even if its token has been revoked.
 	scenario.expectRefusedSettlement(makeFile(makeLine(makeCancel(inherited.ID), nil)), "another scope")
 	scenario.expectRefusedSettlement(makeFile(makeLine(makeRelease(inherited.ID, "", 0), nil)), "another scope")
-	scenario.settle(makeSharedFile(makeLine(makeCancel(lost.ID), response), lostLine, cancelledLine, makeLine(makeCancel(cancelled.ID), nil)))
+	scenario.settle(makeSharedFile(makeLine(makeCancel(lost.ID), response), lostLine, cancelledLine, cancelLine))
 	scenario.expectOrder(inherited.ID, protocol.StateConfirmed, 2)
 	scenario.expectOrder(lost.ID, protocol.StateConfirmed, 3)
 	scenario.expectOrder(cancelled.ID, protocol.StateReleased, 0)
@@ -64,16 +63,30 @@ func TestSettlementAppliesAnUnansweredReturnThatAnotherScopeMayHaveSentOnlyWithP
 	scenario.expectOrder(proven.ID, protocol.StateConfirmed, 3)
 }
 
-// See journal/bug-settlement-applied-other-scopes-release.md.
-func TestKnownBugSettlementAppliesABodylessCancelThatAGrantHasOvertaken(t *testing.T) {
+func TestSettlementRefusesABodylessCancelThatAGrantMayHaveOvertaken(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "remaining=2", func(t *testing.T) {
-		scenario, lostSite, _ := newCutOffSite(t, 2, false)
-		grant := makeGrant(scenario.MakeID(lostSite), 2)
-		scenario.expectCode(protocol.CodeOK, lostSite, restrictToOtherPools(makeCancel(grant.ID)))
-		line := scenario.recordWrite(lostSite, grant)
-		scenario.replaceSite(lostSite)
-		scenario.settle(makeSharedFile(line, makeLine(makeCancel(grant.ID), nil)))
-		scenario.expectOrder(grant.ID, protocol.StateConfirmed, 2)
-	})
+	scenario, lostSite, _ := newCutOffSite(t, 2, false)
+	grant := makeGrant(scenario.MakeID(lostSite), 2)
+	response := scenario.recordWrite(lostSite, restrictToOtherPools(makeCancel(grant.ID))).Response
+	line := scenario.recordWrite(lostSite, grant)
+	scenario.replaceSite(lostSite)
+	for _, request := range []protocol.Request{makeCancel(grant.ID), makeRelease(grant.ID, "", 0)} {
+		scenario.expectRefusedSettlement(makeSharedFile(line, makeLine(request, nil)), "another scope")
+	}
+	scenario.settle(makeSharedFile(line, makeLine(makeCancel(grant.ID), response)))
+	scenario.expectOrder(grant.ID, protocol.StateConfirmed, 2)
+}
+
+// The log that has the grant would also have a closure from before it.
+func TestSettlementAppliesABodylessCancelOfAnInheritedGrant(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
+	line := scenario.recordWrite(0, makeGrant(scenario.MakeID(0), 2))
+	scenario.RunFor(witnessDelay)
+	scenario.dropCopyMessages(0)
+	cancel := scenario.recordWrite(0, makeCancel(line.Request.ID))
+	scenario.network.observePacket = nil
+	scenario.replaceSite(0)
+	scenario.settle(makeSharedFile(line, makeLine(cancel.Request, nil)))
+	scenario.expectOrder(line.Request.ID, protocol.StateReleased, 0)
 }
