@@ -142,7 +142,7 @@ func (ledger *Ledger) InheritPage(placement Placement, page *InheritedPage, endO
 			pool.SetDeleted(false)
 			pool.Purge()
 		case entry.start != nil:
-			identity.advanceKnownUntil(entry.precedingMillis)
+			identity.advanceKnownUntil(cmp.Or(entry.precedingMillis, identity.KnownUntilMillis, entry.knownUntilLimit.CompleteAtMillis)) // A log can lack any record.
 			identity.KnownUntilMillis = entry.knownUntilLimit.LimitTime(identity.KnownUntilMillis)
 			identity.LogStarts, identity.HasUnsettledLoss = append(identity.LogStarts, *entry.start), true
 		case entry.key == activationRecordPrefix:

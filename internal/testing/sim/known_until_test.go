@@ -51,6 +51,19 @@ func TestKnownUntilIsUnknownAfterAForcedRecovery(t *testing.T) {
 	}
 }
 
+func TestKnownUntilOfAShardWithoutRecordsPrecedesItsLostWrites(t *testing.T) {
+	t.Parallel()
+	scenario := newEmptyScenario(t, Config{ShardCounts: []int{3, 3}, SkipsStateChecks: true})
+	scenario.RunFor(2 * witnessDelay)
+	heal, lostAt := scenario.Partition(scenario.ListSiteNodes(0)), scenario.getWallTime()
+	scenario.recordWrite(0, makeCancel(scenario.MakeShardID(0)))
+	scenario.RunFor(10 * time.Second)
+	scenario.destroySite(0)
+	heal()
+	knownUntil := scenario.getKnownUntil(disaster.RecoverOptions{})
+	scenario.require(!knownUntil.After(lostAt) && knownUntil.After(lostAt.Add(-time.Minute)), "knownUntil=%v, and a cancel was lost at %v", knownUntil, lostAt)
+}
+
 func TestKnownUntilIsUnknownIfTheRecoveryNeededConsent(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 4}}, 90)
