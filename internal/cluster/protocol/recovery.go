@@ -147,6 +147,8 @@ type RecoveryReport struct {
 	WallMillis int64
 	// Data accompanies Logs. It is nil at an earlier build.
 	Data *NodeData
+	// ClusterVersion accompanies Logs. It is 0 at an earlier build.
+	ClusterVersion Version
 }
 
 // NodeData describes what a node has of the current incarnations.

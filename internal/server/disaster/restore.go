@@ -42,11 +42,17 @@ func (c *Coordinator) adoptClusterVersion(sources []Source) error {
 	if version == 0 {
 		return nil
 	}
-	var tasks []*task
 	for _, node := range c.listRespondingNodes() {
 		if c.nodes[node].MaxClusterVersion < version {
 			return fmt.Errorf("node=%s runs a build that does not support the backup's cluster_version=%d; upgrade it", c.Cluster.FormatNode(node), version)
 		}
+	}
+	return c.raiseClusterVersion(version)
+}
+
+func (c *Coordinator) raiseClusterVersion(version protocol.Version) error {
+	var tasks []*task
+	for _, node := range c.listRespondingNodes() {
 		tasks = append(tasks, &task{node: node, request: protocol.RecoveryRequest{Step: protocol.RecoveryStepRaiseVersion, ClusterVersion: version}})
 	}
 	return c.runTasks(tasks)

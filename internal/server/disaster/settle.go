@@ -30,6 +30,8 @@ type SettleResult struct {
 	// ImportedCallCount is the number of the file's calls that the shards lacked.
 	ImportedCallCount int          `json:"imported_calls"`
 	Pools             []PoolResult `json:"pools"`
+	// FinalizesUpgrade says that SettleOptions.AssumesSold raises the cluster version.
+	FinalizesUpgrade bool `json:"finalizes_upgrade,omitzero"`
 }
 
 // PoolResult describes a pool with quarantined or imported units.
@@ -87,11 +89,15 @@ func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 	if err := s.findFrozenShards(); err != nil || len(s.frozenShards) == 0 {
 		return s.result, err
 	}
+	if err := s.planFinalization(); err != nil {
+		return s.result, err
+	}
 	imports, err := s.planImports()
 	if err != nil || options.IsDryRun {
 		return s.result, err
 	}
 	for _, runStep := range []func() error{
+		s.finalizeUpgrade,
 		func() error { return s.commitImports(imports) },
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepSeal, nil)) },
 		s.pollShards, s.checkDeficits, s.settlePools, s.checkMapVersion,

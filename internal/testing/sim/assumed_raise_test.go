@@ -148,19 +148,22 @@ func TestDeficitNamesTheOperatorsGrantThatCanCoverIt(t *testing.T) {
 	scenario.expectLimitAndUnallocated(showPool, 151, 60)
 }
 
-// See journal/bug-settlement-withholds-sold-units.md. The lines are those of a leader of the previous release.
-func TestKnownBugSettlementRefusesARefundThatARollbackHasResold(t *testing.T) {
+// See journal/bug-settlement-withholds-sold-units.md.
+func TestKnownBugSettlementRefusesASoldRaiseWhoseHomeWasRecoveredTwice(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "surplus=-4", func(t *testing.T) {
-		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
-		order := makeGrant(scenario.MakeID(0), 90)
-		scenario.expectCode(protocol.CodeOK, 0, order)
+		scenario, originSite, homeSite := newCutOffSite(t, 2, true)
+		scenario.replaceSite(originSite)
+		surplus := scenario.settle(disaster.SettleOptions{AssumesSold: true}).Pools[0].Surplus
 		scenario.RunFor(witnessDelay)
-		scenario.replaceSite(0)
-		scenario.settle(disaster.SettleOptions{AssumesSold: true})
+		scenario.expectCode(protocol.CodeOK, homeSite, makeGrant(scenario.MakeID(homeSite), 90-surplus))
 		scenario.RunFor(witnessDelay)
-		file := makeFile(makeLine(makeRelease(order.ID, "refund", 4), nil), makeLine(makeGrant(scenario.MakeID(0), 4), nil))
-		scenario.replaceSite(0)
+		// No shard has these, as if both sites had lost them.
+		file := makeFile(makeLine(makeAdjustment(scenario.MakeID(homeSite), 4), nil), makeLine(makeGrant(scenario.MakeID(homeSite), 4), nil))
+		for _, siteIndex := range []int{originSite, homeSite, homeSite} {
+			scenario.replaceSite(siteIndex)
+			scenario.RunFor(witnessDelay)
+		}
 		scenario.settle(file)
 	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
@@ -66,6 +67,38 @@ func TestAssumedSaleKeepsTheReturnsOfEarlierGrantsOffSale(t *testing.T) {
 	scenario.RunFor(witnessDelay)
 	scenario.expectAllocated(map[string]int64{"stalls": 0, "circle": 0, showPool: 0})
 	scenario.expectCode(protocol.CodeOK, 1, makeCart(scenario.MakeID(1), 0, 20, "circle", "stalls"))
+}
+
+// A leader of the previous release would sell the refunds that the settlement keeps off sale.
+func TestAssumedSaleFinalizesTheUpgrade(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{4}}, 90)
+	options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
+	scenario.require(scenario.updateBackup(disk.NewMemoryFS()).AddToOptions(scenario.cluster, &options) == nil, "the backup is unreadable")
+	for index := range options.Sources {
+		options.Sources[index].ClusterVersion = 0
+	}
+	scenario.destroySite(0)
+	scenario.startNodes(scenario.cluster.ListNodes())
+	options.AcceptsLoss = true
+	_, err := scenario.Recover(options)
+	scenario.require(err == nil, "recover: %v", err)
+	expectVersion := func(expected protocol.Version) {
+		t.Helper()
+		for _, id := range scenario.cluster.ListNodes() {
+			actual := scenario.nodes[id].process.engine.GetClusterVersion()
+			scenario.require(actual == expected, "node=%v has version=%d, expected %d", id, actual, expected)
+		}
+	}
+	scenario.RunFor(witnessDelay)
+	scenario.Kill(3)
+	scenario.expectRefusedSettlement(disaster.SettleOptions{AssumesSold: true}, "nodes=s0-3 do not respond")
+	scenario.Start(3)
+	scenario.RunFor(witnessDelay)
+	scenario.require(scenario.settle(disaster.SettleOptions{AssumesSold: true, IsDryRun: true}).FinalizesUpgrade, "the dry run omits the finalization")
+	expectVersion(protocol.SupportedVersions.Min)
+	scenario.settle(disaster.SettleOptions{AssumesSold: true})
+	expectVersion(protocol.Version9)
 }
 
 // See journal/bug-assumed-sale-of-returned-units.md.
