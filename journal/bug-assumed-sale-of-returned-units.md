@@ -14,7 +14,7 @@ The operator's grant held only the surplus. Lost orders can also have the units 
 
 The units that such a grant returns go to new grants of the operator, in the same batch and at the same shard. Adding them to the surplus's grant would have needed a transfer between shards.
 
-Cost: those refunds stay off sale until the operator releases them, and each later grant's record at the shard has a few more bytes. A leader of the previous release ignores the rule.
+Cost: those refunds stay off sale until the operator releases them, and each later grant's record at the shard has a few more bytes.
 
 ## A raise that was sent again
 
@@ -23,14 +23,22 @@ Doing that for every raise was first rejected, because it would keep all later o
 
 Cost: a new raise of an older pool stays off sale until the operator releases it, if the application has made its id, and both its home and the origin were recovered.
 
+## A rollback
+
+A leader of the previous release ignores these rules, and sold the refunds again. Only the finalization excludes that code, so `--assume-sold` now raises the cluster version first, and says so.
+Asking for a separate `finalize-upgrade` was rejected, because every restore of that release's backups starts at version 8, and its documented steps would have failed.
+
+Cost: no rollback afterwards. While the upgrade is pending, the command is refused until every node responds and runs this release. A node's report has one more field.
+
 ## Still open
 
 - A lost grant that is sent again is decided anew, and so is the creation of a pool that no shard knows, which a model that tested the operator's tools showed to oversell.
   The shards have the same records whether or not the lost commits had that call. The only response that is right in both cases is none, which would refuse the application's new ids and pools for good.
-- A leader of the previous release sells the refunds again. Only the finalization can exclude that code, and a settlement must work before it.
+  Granting every later pool of a recovered origin to the operator, as for raises, has the same fault: a creation has no id that could name the incarnation, so a healthy cluster would wait for a person at each new pool.
+  The repeated grant cannot oversell, because the operator holds the units of the first.
 
 ## Test
 
-`TestAssumedSaleKeepsTheReturnsOfEarlierGrantsOffSale`, those of `assumed_raise_test.go`, and the model `assumed`. For the open part, the known bugs of `assumed_sale_test.go`, and `TestKnownBugRollbackSellsRefundsAfterAnAssumedSale`, which runs that release.
+`TestAssumedSaleKeepsTheReturnsOfEarlierGrantsOffSale`, those of `assumed_raise_test.go`, the model `assumed`, `TestAssumedSaleFinalizesTheUpgrade`, and `TestPreviousReleaseDoesNotStartAfterAnAssumedSale`, which runs that release. For the open part, the known bugs of `assumed_sale_test.go`.
 
 A second model reviewed the rule for raises on real processes, also for a child and its parent, and across a rollback. It found no oversell, but [a refused file](bug-settlement-withholds-sold-units.md).

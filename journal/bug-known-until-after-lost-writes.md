@@ -19,6 +19,9 @@ which the runbook's test noticed.
 or its own last commit as the leader. It reports that as a holder does. One rule remains: the time is unknown unless a surviving clock saw the log complete. So a survivor that has restarted since, and an earlier release's backup, need all calls.
 A heartbeat would not do, since its commit index is limited to the follower's log.
 
+**A shard without records** had no time, so one idle shard made the operator export every call. A model that checked the runbook noticed it. Such a shard now reports the last moment at which its copy was complete:
+`TestKnownUntilOfAShardWithoutRecordsPrecedesItsLostWrites`.
+
 **Not covered.** A rollback that nothing revealed before the disks were destroyed.
 
 **Leaders of the previous release.** A model that tested the operator's commands saw a time in a repeat of `recover --force`, and in `settle`. Such a leader drops the limit, and only the first run applied it.

@@ -35,3 +35,30 @@ And a cut-off site's pending close, if listed as a success, overrides a survivor
 
 The review also found an older bug. The settlement marks such a pending call as applied, but sends it only to the frozen shards and the origin. The surviving site kept selling after the close's repeat got `200`.
 No fix was attempted. `TestKnownBugListedPendingCloseMissesTheSurvivingSite` and `TestKnownBugCloseThatAnEarlierSettlementOmittedUndoesALaterOpen` show two of these cases.
+
+## One rule instead of those
+
+Each of the rules above guessed whether a line was a replay. They are replaced by [four steps](../spec/settlement.md#sale-calls), and by two changes that remove the need to guess.
+
+- **A frozen shard stamps only closes**, whatever it takes its peers for. The node sends the other calls on to a surviving shard, which has every finished call. That ends both bugs of a second recovery.
+- **A restored call goes to the survivors too.** The origin gets it last, so a repeat of an interrupted settlement sees from the origin's sale what is left to send.
+- Among lost calls whose attempts overlap, the one that sells least is in force. Where the file contradicts the stamp of the call in force, the line is named, and nothing is settled. That covers both regressions.
+
+**Rejected.** Trusting the stamp of an inherited close against a later line would open a pool on the evidence of a wall clock, and of a log that keeps only the calls that were in force at its shard.
+Refusing closes before the settlement too would remove step 1, and the only way to keep a restored pool from selling.
+
+**Cost.** With a frozen site, an open takes a round trip to another site, and gets `503` if no reachable survivor has a part of the pool. Some truthful files are refused until a line is removed.
+An open whose first attempt got no response, and whose success follows a lost close, ends closed even if it executed last.
+
+**Still open.** Each case has a twin with the same file and the same records, which needs the opposite result.
+
+| Case | Twin |
+| --- | --- |
+| The file has a lost close and then the replay of an earlier, lost open, without its unanswered attempt | A close, and then a new open |
+| A lost close is repeated before the settlement, and is not marked as a replay | A new close |
+
+One case was only read, and not tested: a shard that is added between the loss of every site and the settlement counts as a survivor, and can stamp the repeat of a lost open once a close has given it a part of the pool.
+
+**Tests.** `TestRandomSaleHistoriesEndInTheirTrueStateOrSellLess` compares 30,000 seeded histories of a total loss with a model. A file with every attempt ends in the true state, or in that of a concurrent call that sells less,
+and is refused only after an earlier loss. `sale_order_test.go` and `repeated_sale_call_test.go` have the cases above, whose expected failures are gone, and
+`TestKnownBugReplayOfALostOpenWithoutItsFirstAttemptUndoesALostClose`. The Spin models have no sale calls of a settlement.

@@ -17,14 +17,15 @@ If the file or the shard shows a scoped closure, an empty release returns no uni
 
 A line does not name its token, so that left another scope's cancel without a `response`, and its unanswered one after the grant. The command now sends the scopes of the restricted tokens without an id prefix.
 If a grant is outside one of them, an unanswered cancel or release applies only where a response proves it. One without a `response` is refused as ambiguous before the grant's line, or anywhere after a scoped closure.
+It is also refused after the line of a lost grant, whose response can have overtaken its own. That was first left open, since it refuses files without such responses, but it cancelled an order.
+An inherited grant needs no response, because its log would have the earlier closure.
 
 Cost: with such tokens, an unanswered cancel frees its units only at its repeat. If they were resold, the settlement is refused until its line is a success.
 
 ## Still open
 
-Each case has a twin with the same file and the same records, in which an unrestricted token has sent the cancel.
+This case has a twin with the same file and the same records, in which an unrestricted token has sent the cancel.
 
-- A cancel without a `response` is listed after the grant, whose response has overtaken its own. The twin needs it applied. Refusing every such line would refuse most files.
 - A settlement closes for every scope an unused id that a listed call had closed for one. The twin needs that, or a delayed grant could follow its acknowledged cancel.
 
 ## Test

@@ -13,7 +13,10 @@ The runbook's remedy, a raise with a new id, went to the operator too. The opera
 **Fix.** A lost claim is dated for the incarnation that its id names, and an imported creation marks its pool. The error of a deficit names the operator's ids, and a listed release of those covers it.
 A first fix of the third cause looked for the pool's creation at the shard, and failed in the next random run: in a dry run, a first raise writes that record. The command now dates such raises.
 
-**Still open.** The first cause, and the second for an id that names no incarnation, still need that line. Releasing the units automatically was rejected:
+The first cause is gone since `--assume-sold` [finalizes the upgrade](bug-assumed-sale-of-returned-units.md#a-rollback).
+
+**Still open.** The second cause still needs that line for an id that names no incarnation. The incarnation in between may have been activated, and have given the units to the operator.
+A shard that has been frozen since before it would show that it was not; using that was not tried. Releasing the units automatically was rejected:
 a deficit can also mean that the file lacks a release, whose repeat would then sell units that a lost order may have.
 
-**Test.** `TestLostRaiseStaysOnSaleAfterTwoRecoveries`, `TestLostRaiseOfALostPoolStaysOnSaleAfterAnAssumedSale`, `TestDeficitNamesTheOperatorsGrantThatCanCoverIt`; for the open part, `TestKnownBugSettlementRefusesARefundThatARollbackHasResold`.
+**Test.** `TestLostRaiseStaysOnSaleAfterTwoRecoveries`, `TestLostRaiseOfALostPoolStaysOnSaleAfterAnAssumedSale`, `TestDeficitNamesTheOperatorsGrantThatCanCoverIt`; for the open part, `TestKnownBugSettlementRefusesASoldRaiseWhoseHomeWasRecoveredTwice`.

@@ -52,7 +52,7 @@ Each had four cores of a busy machine, mostly with two clusters at once.
 Apart from the repeated sale call, no real run has shown a fault that only the new rules for disasters, overload, shutdowns or late expiries detect. Their evidence is the unit tests.
 The short set has the same scenarios as before.
 
-## One run that still fails
+## One run that failed
 
 `site-lost-after-cut` failed once on `d40e33c2`. The off-site copy had a grant but not its cancel, so a deletion between the recovery and the settlement got `409 pool_in_use`.
-That is true of the recovered state, and the guarantees now list it. `checkDeletions` does not count a lost cancel's units as allocated. It was left unchanged, because no second model had time to review a looser rule.
+The checker was right, and [the product was fixed](bug-deletion-refused-for-lost-cancel.md).
