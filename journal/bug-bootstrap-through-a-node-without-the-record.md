@@ -9,6 +9,6 @@
 **Fix.** Each node reads its own record before it creates an initial shard.
 A second review found that the command then advised starting the refusing nodes, which were running, because the receiving node's own problem replaced theirs. A refusal now takes precedence.
 
-**Not covered.** If two voters of a shard lack the record, they create it, and the third joins them as an empty disk does.
+Two voters without the record still created the shard, until [a later fix](bug-second-bootstrap-without-a-record.md).
 
 **Test.** `TestForwardedBootstrapCreatesNoShardBesideARecord`.

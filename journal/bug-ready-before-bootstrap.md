@@ -9,7 +9,6 @@
 **Failed attempt.** A replica was to count only once its shard had responded to this process. The nodes stayed ready: pending shards exchange registration messages,
 and the directory takes any reply as proof that a shard serves. Routing depends on that rule, so it was left. The bug is open.
 
-`cluster status` also says that such a shard's voters have elected no leader, and advises to wait. A model that read the manual against a running cluster saw that, and that the bootstrap of added shards
-advises to delete `bootstrapped` when it times out beside a stopped site. Both are open, without a test or an attempt.
+`cluster status` also says that such a shard's voters have elected no leader, and advises to wait. A model that read the manual against a running cluster saw that.
 
 **Test.** `TestKnownBugNodesAreReadyDuringAnUnfinishedBootstrap`.

@@ -11,7 +11,7 @@
 | Rejected | Why |
 | --- | --- |
 | A single-use token from `init` | A node on an empty directory cannot know that a token has been used, and a job that repeats the call would repeat its token. It would also break the documented call |
-| The node writes the record itself | The shipped unit and container mount the configuration read-only, which protects the tokens |
+| The node writes the record itself | The shipped unit and container mount the configuration read-only, which protects the tokens. [A later fix](bug-second-bootstrap-without-a-record.md) gives it one writable subdirectory |
 
 **Not covered.** If the node that gets the call has no record and every disk is empty, the cluster equals a new one in every byte that a node can read.
 

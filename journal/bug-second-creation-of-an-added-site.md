@@ -12,6 +12,6 @@
 
 **Cost.** Without that file, a recovery of every initial site and a growth can wait for each other, as in the previous release.
 
-**Not covered.** Only the command reads the file. A request to the API, or a command without the file, can still create the site again after the recovery: `TestKnownBugBootstrapRecreatesAnUnrecordedSiteAfterARecovery`.
+Only the command read the file, until [a later fix](bug-second-bootstrap-without-a-record.md).
 
 **Tests.** `TestBootstrapDoesNotRecreateAnAddedSiteAfterARecovery`, `TestBootstrapDoesNotRecreateAnUnrecordedSiteDuringARecovery`, `TestAdditionToARestoredConfigurationIsNotRecordedAsCreated`.

@@ -8,6 +8,6 @@
 
 **Fix.** After each step, it records the latest version up to which every added shard has served.
 
-**Not covered.** The file still lacks a site that first serves after the command's timeout, or that another directory's command has created. The nodes' copies lack it until the next `copy_files`.
+**Not covered.** The file still lacks a site that first serves after the command's timeout, or that another directory's command has created. The nodes' copies lack it until the next `copy_files`. [Their own records](bug-second-bootstrap-without-a-record.md) cover those cases.
 
 **Tests.** `TestBootstrapRecordsACreatedSiteBeforeItsTimeout`, `TestCreatedMapVersionPrecedesEveryPendingAddedShard`.

@@ -77,7 +77,7 @@ kept a deletion from freeing a nearly full disk. Each failed attempt still write
 A call first asks, with `RWF_NOWAIT`, whether its record is cached, and otherwise waits alone for a background read. A new id costs
 nothing extra, because that question and the lookup share one probe of the index. Expiries, exports, snapshot chunks and the feed work
 the same way. Still on the loop: the saved result of a repeated release or extension, which is usually in the block just read; the records of
-hand-offs; and a checksum during recovery.
+hand-offs; a checksum during recovery; and the creation records of an empty replica.
 
 The first simulated page cache missed every second block for ever, even one just written. Two scenario tests failed on that: a mass expiry
 on slow disks, and releases that match requests in one iteration. It now misses what was on disk when the file was opened.

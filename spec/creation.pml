@@ -4,9 +4,12 @@
  *
  * Properties: with up to two lost disks, no poll ends and no leader is elected without the commit; once a term has begun,
  * one lost disk leaves the two logs that a poll needs; and a voter with a term waits for no other.
+ * With unmounts, all three disks become empty at once, and only the leader has saved a creation record: still no poll ends.
  */
 mtype = {
   correct,
+  correct_with_unmounts,
+  bug_only_own_record_refuses,
   bug_creation_not_synced,
   bug_first_election_by_majority,
   bug_empty_disk_has_joined,
@@ -17,11 +20,11 @@ mtype = {
 
 #define VOTER_COUNT 3
 
-typedef Voter { bool has_joined, has_term, has_entry, is_active, needs_entry; byte joined_voters };
+typedef Voter { bool has_joined, has_term, has_entry, is_active, needs_entry, has_record; byte joined_voters };
 
 Voter voters[VOTER_COUNT];
 byte wipe_count, leader = VOTER_COUNT;
-bool has_commit, is_bootstrap_running = true;
+bool is_unmounted, has_commit, is_bootstrap_running = true;
 
 #define count_voters(is_counted) (is_counted(0) + is_counted(1) + is_counted(2))
 #define has_entry(id) (voters[id].has_entry)
@@ -32,11 +35,22 @@ bool has_commit, is_bootstrap_running = true;
    !is(bug_first_election_by_majority))
 #define is_caught_up(id) (voters[id].is_active && (has_entry(id) || !voters[id].needs_entry))
 #define self voters[_pid]
+#define has_unmounts (is(correct_with_unmounts) || is(bug_only_own_record_refuses))
+#define has_record(id) (voters[id].has_record)
+#define is_refused (is_unmounted -> (is(bug_only_own_record_refuses) -> self.has_record : count_voters(has_record) > 0) : has_commit)
+
+inline empty_disk(id) {
+  voters[id].has_joined = false; voters[id].has_term = false; voters[id].has_entry = false
+}
+
+inline stop_process(id) {
+  voters[id].is_active = false; voters[id].needs_entry = false; voters[id].joined_voters = 0; leader = (leader == id -> VOTER_COUNT : leader)
+}
 
 active [VOTER_COUNT] proctype run_voter() {
   do
   :: d_step { /* It ends a poll: by rule 1, or on an operator's request. */
-       !self.is_active && (count_voters(has_log) >= 2 || is_bootstrap_running && !has_commit);
+       !self.is_active && (count_voters(has_log) >= 2 || is_bootstrap_running && !is_refused);
        assert(!has_commit || count_voters(has_entry) > 0);
        self.is_active = true; self.needs_entry = count_voters(has_entry) > 0;
        self.has_joined = self.has_joined || !self.needs_entry; self.has_term = count_voters(has_term) > 0
@@ -55,17 +69,23 @@ active [VOTER_COUNT] proctype run_voter() {
           assert(self.has_entry || !has_commit);
           self.has_term = true; voters[other].has_term = true; leader = _pid
        :: leader == _pid && voters[other].is_active ->
-          self.has_entry = true; voters[other].has_entry = true; voters[other].has_term = true; has_commit = true
+          self.has_entry = true; voters[other].has_entry = true; voters[other].has_term = true; has_commit = true;
+          self.has_record = has_unmounts
        :: skip
        fi;
        other = 0
      }
   :: atomic { /* It restarts, on its own disk or an empty one. */
-       self.is_active = false; self.needs_entry = false; self.joined_voters = 0; leader = (leader == _pid -> VOTER_COUNT : leader);
+       stop_process(_pid);
        if
-       :: wipe_count < 2 -> wipe_count++; self.has_joined = false; self.has_term = false; self.has_entry = false
+       :: wipe_count < 2 -> wipe_count++; empty_disk(_pid)
        :: skip
        fi
+     }
+  :: d_step { /* Every machine reboots without its volume, and the bootstrap is repeated. */
+       has_unmounts && has_commit;
+       stop_process(0); stop_process(1); stop_process(2); empty_disk(0); empty_disk(1); empty_disk(2);
+       is_unmounted = true; is_bootstrap_running = true
      }
   :: is_bootstrap_running = false
   :: d_step {

@@ -33,8 +33,8 @@ The command waits up to --timeout for every node of the configuration, and retur
 reach only one node. On a cluster that has been bootstrapped it changes nothing.
 
 It records its success in the file "` + config.BootstrapRecordName + `" beside --config, and from then on creates only added shards, once
-all earlier ones serve. Copy that file to the nodes, beside their configuration. They then refuse to create a second, empty
-cluster on unmounted data directories, whoever asks.`
+all earlier ones serve. The nodes record each shard in "` + config.CreationRecordDirectoryName + `" beside their configuration, if that is writable.
+With either record they refuse to create a second, empty cluster on unmounted data directories, whoever asks.`
 	command.Flags().StringVar(&configPath, "config", config.FileName, "cluster configuration file, beside which the success is recorded")
 	command.PreRun = func(*cobra.Command, []string) { flags.waitsForStart = true }
 }
@@ -121,7 +121,7 @@ func createAddedShards(ctx context.Context, remote *remote, cluster client.Clust
 		case err != nil && len(addedStatus.Pending) > 0:
 			return addedStatus, err
 		case err != nil:
-			return status, fmt.Errorf("file=%q shows that the cluster exists, so no shard was created; mount the data directories, or delete the file if the cluster is new: %w", recordPath, err)
+			return status, fmt.Errorf("no shard was created, because file=%q shows that the cluster exists, and its shards must serve first; `escrowd cluster status` names the remedy: %w", recordPath, err)
 		case len(isAdded) == 0:
 			if !isVersionRecorded {
 				printRecordError(remote, config.WriteCreatedMapVersion(recordPath, 0))

@@ -70,12 +70,23 @@ func TestAdditionToARestoredConfigurationIsNotRecordedAsCreated(t *testing.T) {
 	}
 }
 
-// See journal/bug-second-creation-of-an-added-site.md.
+func TestNodeOfAnAddedSiteRefusesASecondCreationAfterARecovery(t *testing.T) {
+	longtest.SkipByDefault(t)
+	loseInitialSiteAndUnmountAddedSite(t, false)
+	for _, removedPath := range []string{"bootstrapped.map_version", config.CreationRecordDirectoryName} { // Either record suffices.
+		requireNoError(t, os.Rename(removedPath, "removed"))
+		checkCommandLine(t, "cluster bootstrap --config elsewhere/cluster.toml --timeout 2s", true, "shardCount=1 shards are pending")
+		requireNoError(t, os.Rename("removed", removedPath))
+	}
+}
+
+// See journal/bug-second-bootstrap-without-a-record.md.
 func TestKnownBugBootstrapRecreatesAnUnrecordedSiteAfterARecovery(t *testing.T) {
 	longtest.SkipByDefault(t)
 	knownbug.ExpectFailure(t, "Every shard has been created", func(t *testing.T) {
 		loseInitialSiteAndUnmountAddedSite(t, false)
 		requireNoError(t, os.RemoveAll("bootstrapped.map_version"))
+		requireNoError(t, os.RemoveAll(config.CreationRecordDirectoryName))
 		checkCommandLine(t, "cluster bootstrap --timeout 1m", true, "no shard was created")
 	})
 }

@@ -62,6 +62,8 @@ func TestBootstrapCreatesTheShardsOnce(t *testing.T) {
 		t.Errorf("record=%q, expected only the cluster id, which earlier commands compare it with", record)
 	}
 
+	requireNoError(t, os.RemoveAll(config.CreationRecordDirectoryName)) // As with a read-only configuration directory.
+
 	// After a reboot, only the command's record shows that this directory is the wrong one.
 	stop = startInProcessNode(t, serveLine+" --data-dir unmounted --watermark-dir "+t.TempDir())
 	checkCommandLine(t, "cluster bootstrap --timeout 2s"+urlFlag, true, "no shard was created")

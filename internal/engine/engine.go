@@ -34,9 +34,9 @@ type Config struct {
 	// OpenWatermarks and AreWatermarksRestorable are described in shard.Config.
 	OpenWatermarks          func(shard.WatermarkFile) ([]byte, error)
 	AreWatermarksRestorable bool
-	// MachineID and IsBootstrapRecorded are described in shard.Config.
-	MachineID           string
-	IsBootstrapRecorded func() bool
+	// MachineID and CreationRecords are described in shard.Config.
+	MachineID       string
+	CreationRecords shard.CreationRecords
 	// DiskWrittenAt is the time of the last write to FS before this process started, or zero.
 	DiskWrittenAt time.Time
 	// Send transmits a packet, which is valid only during the call.
@@ -114,7 +114,7 @@ func New(config Config) (*Engine, error) {
 		Random: config.Random, Logger: config.Logger, Send: engine.packets.addReplication, Tuning: config.Tuning,
 		OpenWatermarks: config.OpenWatermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
 		Retention: ledger.Retention{}, AreWatermarksRestorable: config.AreWatermarksRestorable, GetClusterVersion: engine.GetClusterVersion,
-		IsBootstrapRecorded: config.IsBootstrapRecorded,
+		CreationRecords: config.CreationRecords,
 	})
 	if err != nil {
 		return nil, err

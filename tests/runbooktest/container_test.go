@@ -31,6 +31,7 @@ func TestContainers(t *testing.T) {
 	f.startLoad()
 	f.verifyRecovery()
 
+	f.requireResult(f.runAsOperator("run_on_host fra-0 ls /etc/escrowd/created-shards"), 0, "fra-0.")
 	f.requireResult(f.runShell("grep 'counts as a reboot' *.log"), 1)
 	f.requireResult(f.runShell(fmt.Sprintf("grep Uid /proc/%d/status", f.findProcess("fra-0").Pid)), 0, "Uid: 65532")
 	_, err = os.Stat(fmt.Sprintf("/proc/%d/root/etc/ssl/certs/ca-certificates.crt", f.findProcess("fra-0").Pid))

@@ -9,10 +9,15 @@ import (
 	"github.com/escrowd/escrowd/internal/replication/group"
 )
 
-// CanCreateShard reports whether every voter and witness has responded, and none knows of a commit. A damaged disk
+// CanCreateShard reports whether every voter and witness has responded, and none knows of a commit or a creation. A damaged disk
 // may have known of one. A recovery follows the loss of disks and witnesses, so it relies on the registrars for those.
 func (s *State) CanCreateShard() bool {
-	return !s.MayHaveBeenCreated() && s.Newest.HasMember(s.ID) && len(s.listNodesMissingForCreation()) == 0 && s.awaitEvidence()
+	return !s.MayHaveBeenCreated() && !slices.ContainsFunc(s.ListPolledVoters(), s.hasCreationRecord) &&
+		s.Newest.HasMember(s.ID) && len(s.listNodesMissingForCreation()) == 0 && s.awaitEvidence()
+}
+
+func (s *State) hasCreationRecord(id group.MemberID) bool {
+	return s.HasResponded(id) && s.Responses[id].HasCreationRecord
 }
 
 // MayHaveBeenCreated reports whether this replica's evidence or mark prevents a creation.

@@ -46,4 +46,6 @@ type PollResponse struct {
 	Pending []group.Membership
 	// HasJoinedCreation distinguishes a log without entries from an empty disk.
 	HasJoinedCreation bool
+	// HasCreationRecord is set if the sender knows of no commit, but its machine has recorded that the shard exists.
+	HasCreationRecord bool
 }

@@ -132,8 +132,8 @@ func (z *Evidence) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PollResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendUint64(o, z.Term)
 	o, err = z.Last.MarshalMsg(o)
@@ -161,6 +161,7 @@ func (z *PollResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasJoinedCreation)
+	o = msgp.AppendBool(o, z.HasCreationRecord)
 	return
 }
 
@@ -290,6 +291,14 @@ func (z *PollResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasCreationRecord, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasCreationRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -308,7 +317,7 @@ func (z *PollResponse) Msgsize() (s int) {
 	for za0001 := range z.Pending {
 		s += z.Pending[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -13,7 +12,7 @@ import (
 // Empty directories cannot show whether they are new or unmounted, so only an operator's command creates a shard. The
 // node that receives the command asks the others, and each acts on that one message: no permission outlasts it.
 
-const bootstrapRecordProblem = "the bootstrap record beside its configuration shows that the shard exists, so mount the data directories, or delete the record if the cluster is new"
+const bootstrapRecordProblem = "is a bootstrap record, which shows that the shard exists; mount the data directories, or give a new cluster its own cluster_id and configuration directory"
 
 // isRefusal reports whether a node's bootstrap record prevents the creation. The other voters' problems are only its effect.
 func (state creationState) isRefusal() bool {
@@ -66,10 +65,9 @@ func (m *ReplicaManager) recordCreationStates(states []creationState) {
 }
 
 func (m *ReplicaManager) createShards(isAddedOnly bool) (states []creationState) {
-	isRefused := !isAddedOnly && m.refusesInitialShards()
 	for _, r := range m.replicas {
-		isAdded := m.config.Cluster.GetShardMapVersion(r.shard) > 0
-		if isAdded || !isAddedOnly && !isRefused {
+		recordPath := r.findCreationRecord()
+		if recordPath == "" && (!isAddedOnly || m.config.Cluster.GetShardMapVersion(r.shard) > 0) {
 			r.createShard()
 		}
 		if r.isOutsideGroup() {
@@ -77,8 +75,8 @@ func (m *ReplicaManager) createShards(isAddedOnly bool) (states []creationState)
 		}
 		state := creationState{Shard: r.shard, IsCreated: r.hasServed, Problem: "waiting for other shards to register it"}
 		problem := r.describeProblem()
-		if isRefused && !isAdded && !r.recovery.KnowsOfCommit() {
-			problem = bootstrapRecordProblem
+		if recordPath != "" {
+			problem = fmt.Sprintf("file=%q %s", recordPath, bootstrapRecordProblem)
 		}
 		if problem != "" {
 			state.Problem = m.getName(m.config.Node) + ": " + problem
@@ -88,10 +86,29 @@ func (m *ReplicaManager) createShards(isAddedOnly bool) (states []creationState)
 	return states
 }
 
-// refusesInitialShards covers a request that a node without the record has forwarded. It blocks only while a replica has no data.
-func (m *ReplicaManager) refusesInitialShards() bool {
-	hasNoData := func(r *replica) bool { return !r.recovery.KnowsOfCommit() }
-	return m.config.IsBootstrapRecorded != nil && slices.ContainsFunc(m.replicas, hasNoData) && m.config.IsBootstrapRecorded()
+// findCreationRecord blocks only while the replica knows of no commit, which prevents a creation by itself.
+func (r *replica) findCreationRecord() (path string) {
+	if records := r.manager.config.CreationRecords; records != nil && !r.recovery.KnowsOfCommit() {
+		return records.FindRecord(r.shard)
+	}
+	return ""
+}
+
+// hasRecordOfIncarnation is false after a recovery, because a record can be of a retired incarnation.
+func (r *replica) hasRecordOfIncarnation() bool {
+	return r.manager.config.Cluster.GetRecoveryNumber(r.shard) == 0 && r.findCreationRecord() != ""
+}
+
+// saveCreationRecord precedes the shard's first response. An earlier record could block an interrupted bootstrap. Only founding
+// voters take part in a creation, also those that the shard has left.
+func (r *replica) saveCreationRecord() {
+	if r.hasSavedCreationRecord || !r.hasServed && r.recovery.Phase != recovery.PhaseRemoved {
+		return
+	}
+	r.hasSavedCreationRecord = true
+	if m := r.manager; m.config.CreationRecords != nil && m.isInitial(r.shard) {
+		m.config.CreationRecords.SaveRecord(r.shard)
+	}
 }
 
 func (r *replica) createShard() {
@@ -114,7 +131,7 @@ func (r *replica) recordJoinedVoter(id group.MemberID, response *recovery.PollRe
 
 // MayHaveBeenCreated reports whether this node has evidence that would prevent a creation of shard.
 func (m *ReplicaManager) MayHaveBeenCreated(shard topology.ShardID) bool {
-	if r := m.findReplica(shard); r != nil && r.recovery.MayHaveBeenCreated() {
+	if r := m.findReplica(shard); r != nil && (r.recovery.MayHaveBeenCreated() || r.hasRecordOfIncarnation()) {
 		return true
 	}
 	return m.witness.getEvidence(shard).Merge(m.loadWatermarkEvidence(shard)).Committed.Index > 0

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -25,8 +26,8 @@ type Config struct {
 	OpenWatermarks func(WatermarkFile) ([]byte, error)
 	// AreWatermarksRestorable says that a snapshot may cover that memory after all. It then only reveals an old disk, and proves none.
 	AreWatermarksRestorable bool
-	// IsBootstrapRecorded reports whether this machine has evidence outside FS that the initial shards exist. It may be nil, and may block.
-	IsBootstrapRecorded func() bool
+	// CreationRecords may be nil.
+	CreationRecords CreationRecords
 	// MachineID is constant across the reboots of a machine, and differs between machines. It is empty if it is unknown.
 	MachineID string
 	// RankRow defines the indexes of the rows. Followers keep them too, so that any of them can lead at once.
@@ -45,6 +46,24 @@ type Config struct {
 	// or reordered.
 	Send   func(to topology.NodeID, message []byte)
 	Tuning Tuning
+}
+
+// CreationRecords is a machine's evidence that shards exist. It outlives a reboot and the loss of FS. Its methods block.
+type CreationRecords interface {
+	// FindRecord returns the path of a record of shard, or "".
+	FindRecord(shard topology.ShardID) string
+	SaveRecord(shard topology.ShardID)
+}
+
+// MemoryCreationRecords implements CreationRecords for simulations.
+type MemoryCreationRecords map[topology.ShardID]string
+
+// FindRecord implements CreationRecords.
+func (records MemoryCreationRecords) FindRecord(shard topology.ShardID) string { return records[shard] }
+
+// SaveRecord implements CreationRecords.
+func (records MemoryCreationRecords) SaveRecord(shard topology.ShardID) {
+	records[shard] = fmt.Sprint("memory/", shard)
 }
 
 // Retention derives from a shard's rows which of its records are obsolete. A record never ceases to be so.

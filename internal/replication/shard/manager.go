@@ -212,6 +212,7 @@ func (m *ReplicaManager) Advance(now time.Duration) error {
 	for _, r := range m.replicas {
 		r.applyCommittedEntries()
 		r.storeCommittedPosition()
+		r.saveCreationRecord()
 		if r.leadership != nil {
 			r.supervisor.advanceJointMembership()
 		}

@@ -102,6 +102,7 @@ func (r *replica) respondToPoll(from group.MemberID, request *pollRequest) {
 		Pending:       r.listPendingMemberships(),
 
 		HasJoinedCreation: r.recovery.HasJoinedCreation,
+		HasCreationRecord: r.hasRecordOfIncarnation(),
 	}}
 	if failpoint.IsEnabled("poll_response_before_fsync") {
 		r.sendEnvelope(response)

@@ -36,6 +36,7 @@ type replica struct {
 	// incarnation is rowIncarnation, or else that of the evidence. Each is 0 while it is unknown.
 	incarnation, rowIncarnation uint64
 	hasServed                   bool // According to the rows.
+	hasSavedCreationRecord      bool
 
 	watermark watermark // The last one stored in this run, or zero.
 	// hasUnsavedMembers is set while the WAL lacks a change to runs, newest or recovery.WitnessedNodeCount.

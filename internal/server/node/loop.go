@@ -24,7 +24,7 @@ var packetPool = sync.Pool{New: func() any { return &protocol.Packet{} }}
 func (node *Node) openEngine() (err error) {
 	node.executor = &executor{node: node}
 	node.engine, err = engine.New(engine.Config{
-		DiskWrittenAt: loadLastWriteTime(node.directory, node.config.DataDirectory), IsBootstrapRecorded: node.isBootstrapRecorded,
+		DiskWrittenAt: loadLastWriteTime(node.directory, node.config.DataDirectory), CreationRecords: node.openCreationRecords(),
 
 		Cluster: node.GetCluster(), Node: node.config.Node, FS: node.directory, Executor: node.executor, MachineID: readMachineID(),
 		OpenWatermarks: node.openWatermarkFile, AreWatermarksRestorable: !disk.IsInMemory(node.config.WatermarkDirectory),
