@@ -20,12 +20,36 @@ That fix gave `503 overloaded` to all but 512 of a burst of carts over 16 pools,
 
 **Test:** `TestBurstOfCallsOverSeveralPoolsIsQueued` replaces the test that expected the refusals, and `TestCartsBeyondTheLimitHaveNoWaitersAndAreShed` checks the bound.
 
+## Choices among dozens of rows
+
+A model that tested the core found that choices among 32 rows still fell into a lasting overload after a burst: 33 to 54% were decided.
+
+**Failed attempt:** Queueing during congestion too, with a new evaluation every 250 ms, left 6% decided in two runs, with thousands of timeouts.
+
+**Cause:** A profile of six real nodes on four cores showed 40% of their CPU time in the reviews. The limit counts waiters, but a review evaluates every option, also the excluded ones that have no waiter.
+The reviews of each tick thus grew with the waiting calls, and prolonged their waits.
+
+**Fix:** A leader reviews about 1,024 options per tick, however many choices wait. An evaluation reads a shared ancestor once, and no bound of an excluded option.
+
+**Wrong guess:** What remained looked like a second stable state: at 6,000 a second, all were decided before a burst and 55% after it. But that load's holds all lasted 2 s, so its pools alternated between selling and being sold out, when refusals are cheap.
+A burst spreads the expiries, and then every refusal needs proofs beside invalidations. With TTLs of 1 to 3 s, the fraction is the same before and after a burst.
+
+| Choices among 32 of 40 rows; one run each, on a busy machine | Decided before the burst; from 8 s after it: without the fix | With it |
+| --- | --- | --- |
+| 4,500 a second, TTL of 2 s | 90%; 56% | 100%; 96% |
+| 4,000 a second, TTLs of 1 to 3 s | 71%; 81% | 95%; 92% |
+| 6,000 a second, TTLs of 1 to 3 s | Not run | 56%; 50% |
+
+**Failed attempts:** A budget of 4,096 options alone left 89% at 4,500 a second. A congested limit of 8,192 waiters changed nothing at 6,000.
+
+**Cost:** While a shard's waiting choices name over 1,024 options, each notices a better option later: by 25 ms for every further 1,024.
+
+**Test:** `TestReviewsPerTickDoNotGrowWithTheWaitingChoices` fails without the budget.
+
 ## Still open
 
-A model that tested the core found that choices among 32 rows, at 2,500 a second on four cores, still fall into a lasting overload: 33 to 43% were decided, and 54% in one run with the queue.
+Beyond the CPU's capacity, wide choices are shed for as long as that load lasts, although grants continue at the rate of the expiries. `TestKnownBugWideChoicesAreShedBesideSteadyExpiries` shows that with stalled event loops.
 
-**Failed attempt:** Queueing during congestion too, with a new evaluation every 250 ms, left 6% decided in two runs, with thousands of timeouts. The likely cause is the CPU time of each evaluation, which was not profiled.
-
-An idle cluster also sheds the queue if a transfer takes over 750 ms. `TestKnownBugBurstOfCartsIsShedOnSlowLinks` shows that. The lasting overload needs real CPU costs, and has no test.
+An idle cluster also sheds the queue if a transfer takes over 750 ms. `TestKnownBugBurstOfCartsIsShedOnSlowLinks` shows that.
 
 A second model reviewed the queue by reading, and found no bug. It restored the check that the repeat of a shed call is granted.

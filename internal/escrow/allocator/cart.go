@@ -19,6 +19,8 @@ type cart struct {
 	items []cartItem
 	// waiterCount is the cart's part of maxCartWaiters. It includes the observers of a choice.
 	waiterCount int
+	// optionCount is the number of options that a review of a choice evaluates.
+	optionCount int
 }
 
 type cartItem struct {

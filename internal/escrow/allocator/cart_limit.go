@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/quota"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 // These count a cart, a choice or a grant under a parent once for each pool that it waits in.
@@ -13,6 +14,9 @@ const (
 	maxCongestedCartWaiters = 2048
 )
 
+// reviewedOptionsPerTick takes about 1 ms of CPU time.
+const reviewedOptionsPerTick = 1024
+
 // congestionHoldTime outlasts the wait that marks congestion, so the limit rises only after later calls have avoided that wait.
 const congestionHoldTime = time.Second
 
@@ -21,6 +25,14 @@ const congestionHoldTime = time.Second
 type cartLimit struct {
 	*quota.Table[*pool]
 	congestedUntil time.Duration
+	// optionCount is the sum of cart.optionCount over the parked calls.
+	optionCount int
+}
+
+// getNextReviewTime keeps the mean cost of the reviews per tick constant. If it grew with the number of waiting choices, it would
+// prolong their waits, and so sustain that number after a burst.
+func (limit *cartLimit) getNextReviewTime(now time.Duration) time.Duration {
+	return retry.GetNextTick(now) + time.Duration(limit.optionCount/reviewedOptionsPerTick)*retry.Resolution
 }
 
 func (limit *cartLimit) observeWaiter(now time.Duration, observed *waiter) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 func TestStarvingCartLowersTheLimitOfEachPool(t *testing.T) {
@@ -66,5 +67,43 @@ func TestCartsBeyondTheLimitHaveNoWaitersAndAreShed(t *testing.T) {
 	callID := shard.executeRequest(makeCart(fmt.Sprint("order-", callCount-1), 0, "left", "right"))
 	if linked.runFor(time.Second); linked.codes[callID] != protocol.CodeOK {
 		t.Errorf("code=%v for the repeat of a shed call, expected %v", linked.codes[callID], protocol.CodeOK)
+	}
+}
+
+// No units arrive, so every choice keeps waiting.
+func TestReviewsPerTickDoNotGrowWithTheWaitingChoices(t *testing.T) {
+	const callCount, tickCount = 200, 8
+	linked := newLinkedShards(t)
+	rows := make([]string, protocol.MaxChoices)
+	for index := range rows {
+		rows[index] = fmt.Sprint("row-", index)
+		linked.createPool(rows[index], 100_000, false)
+	}
+	shard := linked.getShard(linked.cluster.GetBroker(rows[0], 1))
+	shard.sendDelay = time.Hour
+	for index := range callCount {
+		shard.executeRequest(makeChoice(fmt.Sprint("order-", index), 1, rows...))
+	}
+	linked.runFor(timing.ChoiceWaitTime)
+	calls, reviewTimes := shard.allocator.calls, map[string]time.Duration{}
+	reviewCounts, reviewedOptionCount := map[string]int{}, 0
+	for range tickCount {
+		for id, parked := range calls.parkedByID {
+			reviewTimes[id] = parked.choice.nextReviewAt
+		}
+		linked.runFor(retry.Resolution)
+		for id, parked := range calls.parkedByID {
+			if parked.choice.nextReviewAt != reviewTimes[id] {
+				reviewCounts[id]++
+				reviewedOptionCount += len(rows)
+			}
+		}
+	}
+	// The interval of tickCount ticks can include a second review of a call.
+	if maxOptionCount := 2 * tickCount * reviewedOptionsPerTick; len(reviewCounts) != callCount || reviewedOptionCount > maxOptionCount {
+		t.Errorf("reviewedCallCount=%d and reviewedOptionCount=%d, expected %d and at most %d", len(reviewCounts), reviewedOptionCount, callCount, maxOptionCount)
+	}
+	if linked.runFor(2 * timing.ShardCallTimeout); calls.slots.cartWaiters.optionCount != 0 {
+		t.Errorf("optionCount=%d after the timeouts, expected 0", calls.slots.cartWaiters.optionCount)
 	}
 }

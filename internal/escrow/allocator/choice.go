@@ -10,7 +10,6 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/proof"
-	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
 // "Choices" in spec/orders.md. A choice waits as a cart for its best option, and restarts when another becomes better.
@@ -64,10 +63,14 @@ func (current *call) makeRecord() ledger.Record {
 // listOptions updates the bounds. It ends with the first pool whose free units fill the request, since no later one is better.
 // A new call ignores the bound of a pool with a waiting decrement, because it may be its match.
 func (decider *decider) listOptions(current *call, isNew bool) (options []option, closedPool *pool) {
-	now, state := decider.now.Monotonic, current.choice
+	state := current.choice
+	// evaluations is by position in a lineage, so that consecutive options share those of their ancestors.
+	var evaluations [protocol.MaxPoolLevels]poolEvaluation
 	for index, item := range current.request.Cart.Items {
-		next := option{lineage: []*pool{decider.pools.getPool(item.Pool)}, freeUnits: item.Quantity, reachableUnits: item.Quantity}
-		for _, ancestor := range next.lineage[0].rights.Account.GetAncestors() {
+		row := decider.pools.getPool(item.Pool)
+		ancestors := row.rights.Account.GetAncestors()
+		next := option{lineage: append(make([]*pool, 0, 1+len(ancestors)), row), freeUnits: item.Quantity, reachableUnits: item.Quantity}
+		for _, ancestor := range ancestors {
 			next.lineage = append(next.lineage, decider.pools.getPool(ancestor))
 		}
 		for _, pool := range next.lineage {
@@ -82,17 +85,19 @@ func (decider *decider) listOptions(current *call, isNew bool) (options []option
 			closedPool = cmp.Or(closedPool, next.lineage[index])
 			continue
 		}
-		for _, pool := range next.lineage {
+		isExcluded := state.bounds[index].units < current.request.Cart.MinQuantity // Its bound only falls, and caps its estimate.
+		for level, pool := range next.lineage {
 			spareUnits := pool.getSpareUnits()
-			if next.freeUnits = min(next.freeUnits, spareUnits); spareUnits >= item.Quantity || pool.proof == nil {
+			if next.freeUnits = min(next.freeUnits, spareUnits); spareUnits >= item.Quantity || pool.proof == nil || isExcluded {
 				continue
 			}
-			if units := pool.proof.GetBound(now, current.arrivedAt); units < state.bounds[index].units && (!isNew || len(pool.decrements) == 0) {
+			if evaluations[level].pool != pool {
+				evaluations[level] = decider.evaluatePool(pool, current.arrivedAt)
+			}
+			if units := evaluations[level].maxUnits; units < state.bounds[index].units && (!isNew || len(pool.decrements) == 0) {
 				state.bounds[index] = bound{units, pool.name}
 			}
-			if estimate := pool.proof.GetEstimate(now); estimate.IsComplete && estimate.HasUnreachable && estimate.ValidAt >= current.arrivedAt {
-				next.reachableUnits = min(next.reachableUnits, estimate.FreeUnits)
-			}
+			next.reachableUnits = min(next.reachableUnits, evaluations[level].reachableUnits)
 		}
 		next.maxUnits = max(next.freeUnits, min(item.Quantity, state.bounds[index].units))
 		next.reachableUnits = max(next.freeUnits, min(next.reachableUnits, next.maxUnits))
@@ -104,6 +109,21 @@ func (decider *decider) listOptions(current *call, isNew bool) (options []option
 		}
 	}
 	return options, closedPool
+}
+
+// poolEvaluation is what a pool's proof shows to one call. Either number can be protocol.NoBound.
+type poolEvaluation struct {
+	pool                     *pool
+	maxUnits, reachableUnits int64
+}
+
+func (decider *decider) evaluatePool(pool *pool, arrivedAt time.Duration) poolEvaluation {
+	now := decider.now.Monotonic
+	evaluation := poolEvaluation{pool: pool, maxUnits: pool.proof.GetBound(now, arrivedAt), reachableUnits: protocol.NoBound}
+	if estimate := pool.proof.GetEstimate(now); estimate.IsComplete && estimate.HasUnreachable && estimate.ValidAt >= arrivedAt {
+		evaluation.reachableUnits = estimate.FreeUnits
+	}
+	return evaluation
 }
 
 // selectOption returns the first option with the most units, or an index of -1 if every bound is below the minimum.
@@ -149,7 +169,7 @@ func (decider *decider) acquireChoice(current *call) {
 	case request.TTLMillis > 0 && slices.ContainsFunc(options[index].lineage, func(pool *pool) bool { return !decider.hasRoomForHold(pool) }):
 		decider.calls.completeWithCode(current, protocol.CodeOverloaded)
 	default:
-		current.choice.selected, current.choice.nextReviewAt = protocol.Item{Pool: options[index].lineage[0].name, Quantity: units}, retry.GetNextTick(decider.now.Monotonic)
+		current.choice.selected = protocol.Item{Pool: options[index].lineage[0].name, Quantity: units}
 		if options[index].freeUnits >= units {
 			decider.grantUnits(nil, current)
 		} else {
@@ -188,7 +208,10 @@ func (decider *decider) parkChoice(current *call, options []option, selectedInde
 	if parked == nil {
 		return
 	}
-	parked.choice.isAdmitted = true
+	limit := &decider.calls.slots.cartWaiters
+	parked.cart.optionCount = len(parked.request.Cart.Items)
+	limit.optionCount += parked.cart.optionCount
+	parked.choice.isAdmitted, parked.choice.nextReviewAt = true, limit.getNextReviewTime(decider.now.Monotonic)
 	for _, other := range options {
 		for _, pool := range other.lineage {
 			if other.maxUnits >= current.request.Cart.MinQuantity && !slices.Contains(waitedPools, pool) {
@@ -200,7 +223,7 @@ func (decider *decider) parkChoice(current *call, options []option, selectedInde
 	}
 }
 
-// hasBetterOption reviews a parked choice once per tick.
+// hasBetterOption reviews a parked choice at most once per tick.
 func (decider *decider) hasBetterOption(parked *call) bool {
 	return decider.now.Monotonic >= parked.choice.nextReviewAt && decider.reviewChoice(parked)
 }
@@ -208,7 +231,7 @@ func (decider *decider) hasBetterOption(parked *call) bool {
 // reviewChoice reports whether a parked choice must restart.
 func (decider *decider) reviewChoice(parked *call) bool {
 	state := parked.choice
-	state.nextReviewAt = retry.GetNextTick(decider.now.Monotonic)
+	state.nextReviewAt = decider.calls.slots.cartWaiters.getNextReviewTime(decider.now.Monotonic)
 	options, _ := decider.listOptions(parked, false)
 	index, units := decider.selectOption(parked, options)
 	return index < 0 || state.selected != protocol.Item{Pool: options[index].lineage[0].name, Quantity: units}

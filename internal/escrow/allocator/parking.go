@@ -106,7 +106,8 @@ func (calls *callTable) unparkCall(parked *call) {
 	delete(calls.parkedByID, parked.request.ID)
 	if parked.cart != nil {
 		calls.slots.cartWaiters.ReleaseSlots(parked.slotOwner, parked.cart.waiterCount)
-		parked.cart.waiterCount = 0
+		calls.slots.cartWaiters.optionCount -= parked.cart.optionCount
+		parked.cart.waiterCount, parked.cart.optionCount = 0, 0
 	}
 	calls.releaseSlot(parked)
 	calls.pools.touchCart(parked.cart)

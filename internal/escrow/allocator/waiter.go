@@ -103,7 +103,7 @@ func (decider *decider) reviewWaiters(pool *pool) (needs waiterNeeds) {
 		case waiter.amendment != nil && now >= waiter.amendment.expiresAt:
 			decider.calls.restartCallLast(waiter.call) // The hold expires first, unless a blocked call confirms or extends it.
 		case waiter.choice != nil && !isTimedOut && decider.hasBetterOption(waiter.call):
-			decider.restartChoice(waiter.call)
+			decider.calls.restartCall(waiter.call)
 		case waiter.isReserved && len(pool.decrements) > 0, waiter.expectsRelease && age < timing.MaxReservationTime:
 			failpoint.Count("grant_waits_for_pending_release")
 		case isShort && pool.proof.ProvesSoldOut(now, waiter.arrivedAt, units) && !decider.hasUnknownSale(waiter.call, pool, waiter.cart.getItems()):

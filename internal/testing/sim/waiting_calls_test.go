@@ -124,3 +124,28 @@ func requireGrantsOfBurst(t *testing.T, callCount int, roundTrip time.Duration) 
 	}
 	scenario.finish()
 }
+
+// The stalls stand for saturated CPUs. See journal/bug-waiting-choices-overload.md.
+func TestKnownBugWideChoicesAreShedBesideSteadyExpiries(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "has shedCount=", func(t *testing.T) {
+		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}, MinRoundTrip: 80 * time.Millisecond, MaxRoundTrip: 80 * time.Millisecond}, 640)
+		rows := make([]string, protocol.MaxChoices)
+		for index := range rows {
+			rows[index] = fmt.Sprint("row-", index)
+			scenario.expectCode(protocol.CodeOK, 0, makeChild(rows[index], showPool, 20))
+		}
+		for _, id := range append(scenario.ListSiteNodes(0), scenario.ListSiteNodes(1)...) {
+			scenario.SetCPUStalls(id, 40*time.Millisecond, time.Millisecond)
+		}
+		calls := scenario.runArrivals(time.Millisecond, 3*time.Second, func() *Call {
+			scenario.random.Shuffle(len(rows), func(left, right int) { rows[left], rows[right] = rows[right], rows[left] })
+			quantity := drawUniform[int64](scenario.random, 1, 4)
+			request := makeChoice(scenario.MakeID(scenario.drawSite()), quantity, quantity, rows...)
+			request.TTLMillis = drawUniform[int64](scenario.random, 500, 1500)
+			return scenario.submitAtHome(request, nil)
+		})
+		shedCount := len(selectCalls(calls, protocol.CodeOverloaded))
+		scenario.require(shedCount < len(calls)/20, "callCount=%d has shedCount=%d, expected under 5%%", len(calls), shedCount)
+	})
+}
