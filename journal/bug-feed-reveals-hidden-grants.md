@@ -8,6 +8,18 @@
 
 **Fix.** An event also has the length of the prefix that its pool has in common with all pools of its grant. The record of one item's return stores that after its body. A first attempt stored a pool's name there, and exceeded the bound on the bytes per item. An adjustment's id is checked too.
 
-**Cost.** One or two bytes in the record of a returned item. Such records of the previous release, and the pages of a leader that runs it, are still filtered by the event's pool. An event is judged by the pools that its grant had at the time.
+**Cost.** One or two bytes in the record of a returned item. The pages of a leader that runs the previous release are still filtered by the event's pool. An event is judged by the pools that its grant had at the time.
 
 **Test.** `TestScopeAppliesToEveryCallAndTransport`.
+
+## Returns that the previous release wrote
+
+Their records lack that length, so they were filtered by the event's pool. The feed now takes it from a version of the cart: the one before the event, or else the oldest in the index. It searches the log only if that lacks the pool.
+
+**Cost.** An index lookup for each such event, and at most 256 of them in a page.
+
+**Test.** `TestCartReturnOfAnEarlierReleaseIsFilteredByAllPoolsOfItsCart` failed before. With the length omitted from every record, the simulator's tests of carts, amendments and the feed found the cart for all 28,826 events.
+
+## Events from before an amendment
+
+These stay visible, and no fix is possible. The grant was within the scope when the event committed, so a consumer that follows the feed has it before the amendment exists. Hiding it from a slower one would only make two readers of one feed disagree.

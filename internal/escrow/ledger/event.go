@@ -64,7 +64,9 @@ func (c *EventCollector) AddRecord(stored recordlog.Record) bool {
 				if event.Pool, event.Quantity = pool.name, units; grant.IsCart() {
 					event.PoolSuffixLength = grant.getPoolSuffixLength(pool.name)
 				}
-				c.addEvent(&event)
+				if c.addEvent(&event) && event.PoolSuffixLength == unknownSuffixLength {
+					c.lookupKeys, c.incompleteIndexes = append(c.lookupKeys, event.GrantID), append(c.incompleteIndexes, len(c.events)-1)
+				}
 			} else if event.Type == protocol.EventPurged {
 				c.hasPassedPurge = true
 			}
@@ -99,7 +101,9 @@ func (c *EventCollector) BuildPage(endOffset int64, versions map[string][]record
 		page.NextPosition = c.omittedPosition
 	}
 	for _, index := range c.incompleteIndexes {
-		if err := c.completeEvent(&c.events[index], versions); err != nil {
+		if event := &c.events[index]; event.PoolSuffixLength == unknownSuffixLength {
+			event.PoolSuffixLength, _ = findPoolSuffixLength(event, versions[event.GrantID])
+		} else if err := c.completeEvent(event, versions); err != nil {
 			return nil, err
 		}
 	}

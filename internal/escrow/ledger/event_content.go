@@ -10,6 +10,9 @@ import (
 
 // What an event has beyond its record's header is in the body, so a grant's record stores nothing twice.
 
+// unknownSuffixLength marks the event of an item whose record is from a release that saved no suffix length.
+const unknownSuffixLength = -1
+
 // putItemEvent saves the event of one item of a cart, apart from the cart's record.
 func (ledger *Ledger) putItemEvent(id string, record *Record, cause change) {
 	summary := *record
@@ -70,7 +73,9 @@ func decodeEventContent(event *protocol.Event, grant *Record, key []byte, header
 		event.ChangeID, event.ItemPool, _ = strings.Cut(event.ChangeID, "\x00") // See GetReleaseID.
 		if isOutcomeKey(key) {
 			err = grant.decode(header, body)
-		} else if body, err = grant.UnmarshalMsg(body); err == nil && len(body) > 0 { // See putItemEvent.
+		} else if body, err = grant.UnmarshalMsg(body); len(body) == 0 {
+			event.PoolSuffixLength = unknownSuffixLength
+		} else if err == nil { // See putItemEvent.
 			event.PoolSuffixLength, _, err = msgp.ReadIntBytes(body)
 		}
 		grant.describeGrant(event)

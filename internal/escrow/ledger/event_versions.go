@@ -38,13 +38,31 @@ func (c *EventCollector) ReadVersions(reader RecordReader, done func(versions ma
 	})
 }
 
-// lacksVersion reports whether the index has dropped every version from which completeEvent could describe event.
+// lacksVersion reports whether the index has dropped every version from which BuildPage could describe event.
 func lacksVersion(event *protocol.Event, versions []recordlog.Record) bool {
 	if len(versions) == 0 || versions[len(versions)-1].Offset < GetEventOffset(event.Position) {
 		return false
 	}
+	if event.PoolSuffixLength == unknownSuffixLength {
+		_, found := findPoolSuffixLength(event, versions)
+		return !found
+	}
 	oldest, _ := decodeVersion(versions[len(versions)-1]) // completeEvent reports a malformed one.
 	return event.Type != protocol.EventReleased || !oldest.PredatesHeaders
+}
+
+// findPoolSuffixLength uses the version of the cart before event, or else the oldest, which spares a search of the log.
+// If that lacks the event's pool, the result hides event from every token with a pool prefix.
+func findPoolSuffixLength(event *protocol.Event, versions []recordlog.Record) (length int, found bool) {
+	for index, version := range versions {
+		if version.Offset < GetEventOffset(event.Position) || index == len(versions)-1 {
+			if cart, err := decodeVersion(version); err == nil && cart.findItemIndex(event.Pool) >= 0 {
+				return cart.getPoolSuffixLength(event.Pool), true
+			}
+			break
+		}
+	}
+	return len(event.Pool), false
 }
 
 // versionSearch adds the versions of ids that precede endOffset.
