@@ -16,3 +16,16 @@ A cluster of one site lists no log before its retirement, so at first only `--fr
 so only a clock or a random number could differ. A position has 12 bits for the number, which is too few for either, and a larger gap only uses the numbers up sooner.
 
 **Tests.** `TestRestoreOfEveryNodeSkipsTheRecoveryNumbersThatMayBeLost` and `TestRecoveryOfEmptyNodesWithoutABackupSkipsTheNumberOfALostRecovery`. `TestRestoreWholeCluster` now expects incarnation 17.
+
+## A cursor detects a reused number
+
+With a repeated number, a cursor's offset was taken for one of the new history. It got `400` inside a record, and skipped events at a record's start. That a tag cannot make ids unique was no reason to leave this silent.
+
+**Fix.** An incarnation's first record has its wall-clock time. From cluster version 9, a cursor has the latest such time of each shard's log. A shard responds `400` if its log has an incarnation that started later,
+with a number of at most the cursor's. A random tag would miss a cursor of a lost number 18 in a log that has 17 and 34. A cursor's time is the maximum of its log, so no wrong clock rejects a valid one.
+
+**Cost.** 8 more characters for each shard in the cursors of a recovered site.
+
+**Still open.** Ids repeat. A cursor without a time is not checked, and a restore whose clock is behind the lost recovery's start goes unnoticed.
+
+**Tests.** `TestCursorOfALostRecoveryIsRejectedOnceARestoreReusesItsNumber` failed before. `TestCursorKeepsTheRecoveryTimeOfEachShard` covers the encoding.

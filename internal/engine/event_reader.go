@@ -26,17 +26,25 @@ func (engine *Engine) readEvents(leader *leader, caller allocator.Caller, query 
 	position, isKnown := logStarts.ResolvePosition(query.Position)
 	offset, length := ledger.GetEventOffset(position), leadership.GetRecordLength()
 	mapVersion := leader.GetMapVersion()
+	var recoveredAtMillis int64
+	if engine.GetClusterVersion() >= protocol.Version9 { // An older node would reject a cursor that has it.
+		recoveredAtMillis = logStarts.GetLatestStartMillis()
+	}
 	respondWithPage := func(page *protocol.EventPage, err error) {
 		if err != nil {
 			respond(&protocol.Response{Code: getReadFailureCode(err)})
 			return
 		}
-		page.HasMore = ledger.GetEventOffset(page.NextPosition) < length
+		page.HasMore, page.RecoveredAtMillis = ledger.GetEventOffset(page.NextPosition) < length, recoveredAtMillis
 		respond(&protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Events: page, MapVersion: mapVersion}})
 	}
 	if query.Position == protocol.EndPosition { // A deposed leader's end would be in the past.
 		respond = func(response *protocol.Response) { leader.RespondAfterCommit(caller, response) }
 		respondWithPage(&protocol.EventPage{NextPosition: logStarts.GetEndPosition(length)}, nil)
+		return
+	}
+	if logStarts.IsPositionDivergent(query.Position, query.RecoveredAtMillis) {
+		respond(&protocol.Response{Code: protocol.CodeInvalidRequest})
 		return
 	}
 	if offset > length || !isKnown { // The reader has been to a newer leader.

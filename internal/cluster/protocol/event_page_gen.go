@@ -214,11 +214,12 @@ func (z *Event) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EventPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, z.Encoded)
 	o = msgp.AppendUint64(o, z.NextPosition)
 	o = msgp.AppendBool(o, z.HasMore)
+	o = msgp.AppendInt64(o, z.RecoveredAtMillis)
 	return
 }
 
@@ -271,6 +272,14 @@ func (z *EventPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecoveredAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveredAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -285,6 +294,6 @@ func (z *EventPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EventPage) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Encoded) + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.BytesPrefixSize + len(z.Encoded) + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }

@@ -195,6 +195,8 @@ type Query struct {
 	SkipsUnfinishedReturns bool
 	// ClaimedAfterRecovery accompanies Claim.
 	ClaimedAfterRecovery uint32
+	// RecoveredAtMillis is that of the EventPage from which Position is.
+	RecoveredAtMillis int64
 }
 
 // Code is the result of a Request.

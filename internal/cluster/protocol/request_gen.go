@@ -1165,8 +1165,8 @@ func (z *PoolCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
@@ -1224,6 +1224,7 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.ReadsRelay)
 	o = msgp.AppendBool(o, z.SkipsUnfinishedReturns)
 	o = msgp.AppendUint32(o, z.ClaimedAfterRecovery)
+	o = msgp.AppendInt64(o, z.RecoveredAtMillis)
 	return
 }
 
@@ -1534,6 +1535,14 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecoveredAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoveredAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1572,7 +1581,7 @@ func (z *Query) Msgsize() (s int) {
 	for za0004 := range z.Ancestors {
 		s += msgp.StringPrefixSize + len(z.Ancestors[za0004])
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 

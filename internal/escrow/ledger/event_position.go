@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/escrowd/escrowd/internal/cluster/topology"
+import (
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
 
 // A position has, above the offset, the recovery number of the incarnation that wrote the record. An incarnation reuses the
 // offsets of what its predecessor has lost, but never a position.
@@ -43,4 +47,20 @@ func (starts LogStarts) addRecoveryNumber(position uint64) uint64 {
 // GetEndPosition returns the position that follows a record log of length bytes.
 func (starts LogStarts) GetEndPosition(length int64) uint64 {
 	return starts.addRecoveryNumber(getFirstPosition(length))
+}
+
+// GetLatestStartMillis returns 0 if no incarnation has a start time.
+func (starts LogStarts) GetLatestStartMillis() (latestMillis int64) {
+	for _, start := range starts {
+		latestMillis = max(latestMillis, start.StartedAtMillis)
+	}
+	return latestMillis
+}
+
+// IsPositionDivergent reports whether ResolvePosition would skip an incarnation that position's log did not have: one with at
+// most its number, that started after every incarnation of that log. latestStartMillis is that log's, or 0 if it is unknown.
+func (starts LogStarts) IsPositionDivergent(position uint64, latestStartMillis int64) bool {
+	return latestStartMillis != 0 && slices.ContainsFunc(starts, func(start LogStart) bool {
+		return start.RecoveryNumber <= uint32(position>>recoveryNumberShift) && start.StartedAtMillis > latestStartMillis
+	})
 }

@@ -427,4 +427,6 @@ type AssumedSaleRecord struct {
 type LogStart struct {
 	RecoveryNumber uint32
 	Offset         int64
+	// StartedAtMillis distinguishes incarnations to which restores have given the same number.
+	StartedAtMillis int64
 }

@@ -761,10 +761,11 @@ func (z *Identity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.KnownUntilMillis)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LogStarts)))
 	for za0003 := range z.LogStarts {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint32(o, z.LogStarts[za0003].RecoveryNumber)
 		o = msgp.AppendInt64(o, z.LogStarts[za0003].Offset)
+		o = msgp.AppendInt64(o, z.LogStarts[za0003].StartedAtMillis)
 	}
 	o = msgp.AppendInt64(o, z.UncountedLength)
 	o = msgp.AppendBool(o, z.HasUnsettledLoss)
@@ -974,6 +975,14 @@ func (z *Identity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0007--; zb0007 == 0 {
 					break
 				}
+				z.LogStarts[za0003].StartedAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LogStarts", za0003, "StartedAtMillis")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
 				for ; zb0007 > 0; zb0007-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1028,7 +1037,7 @@ func (z *Identity) Msgsize() (s int) {
 	for za0002 := range z.Retirements {
 		s += z.Retirements[za0002].Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LogStarts) * (23 + msgp.Uint32Size + msgp.Int64Size)) + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
+	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.LogStarts) * (39 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size)) + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -1475,10 +1484,11 @@ func (z *LinkRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z LogStart) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, z.RecoveryNumber)
 	o = msgp.AppendInt64(o, z.Offset)
+	o = msgp.AppendInt64(o, z.StartedAtMillis)
 	return
 }
 
@@ -1507,6 +1517,14 @@ func (z *LogStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StartedAtMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartedAtMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1521,7 +1539,7 @@ func (z *LogStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z LogStart) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -50,7 +50,7 @@ func (pool *Pool) saveSaleRecord() {
 // FinishCopy ends protocol.PhaseCopying with the first record of this incarnation.
 func (ledger *Ledger) FinishCopy(recoveryNumber uint32, limit protocol.KnownUntilLimit) {
 	value, _ := limit.MarshalMsg(msgp.AppendUint32(nil, recoveryNumber)) // Earlier builds read only the number.
-	ledger.store.PutRecord(startRecordPrefix, value)
+	ledger.store.PutRecord(startRecordPrefix, msgp.AppendInt64(value, ledger.wallMillis))
 	ledger.identity.StartedAtMillis = ledger.wallMillis
 	ledger.SetPhase(protocol.PhaseIndexing)
 }
@@ -110,7 +110,10 @@ func (page *InheritedPage) AddRecord(stored recordlog.Record) error {
 	case entry.key == startRecordPrefix:
 		entry.start = &LogStart{Offset: stored.Offset}
 		if entry.start.RecoveryNumber, body, err = msgp.ReadUint32Bytes(body); err == nil && len(body) > 0 {
-			_, err = entry.knownUntilLimit.UnmarshalMsg(body)
+			body, err = entry.knownUntilLimit.UnmarshalMsg(body)
+		}
+		if err == nil && len(body) > 0 {
+			entry.start.StartedAtMillis, _, err = msgp.ReadInt64Bytes(body)
 		}
 	case entry.key != activationRecordPrefix:
 		return nil

@@ -23,7 +23,8 @@ func (builder *pageBuilder) seekEnd() (err error) {
 		for range requests {
 			if index := <-completed; responses[index].Code == protocol.CodeOK {
 				backend.RecordVersion(responses[index].Report.MapVersion)
-				builder.positions[index] = responses[index].Report.Events.NextPosition
+				page := responses[index].Report.Events
+				builder.positions[index] = shardPosition{page.NextPosition, page.RecoveredAtMillis}
 			} else {
 				err = ErrEndUnknown
 			}

@@ -102,7 +102,7 @@ type pageBuilder struct {
 	feed  *Feed
 	query Query
 	// positions can be longer than this node's list of shards, and a shard without one is read from its beginning.
-	positions []uint64
+	positions []shardPosition
 	// notBefore is the time from which a read shows the end of its shard.
 	notBefore time.Time
 }
@@ -136,7 +136,7 @@ func (builder *pageBuilder) listShards(cluster *topology.Cluster) []topology.Sha
 	shards := make([]topology.ShardID, cluster.Sites[siteIndex].ShardCount)
 	for index := range shards {
 		if shards[index] = topology.MakeShardID(siteIndex, index); index == len(builder.positions) {
-			builder.positions = append(builder.positions, 0)
+			builder.positions = append(builder.positions, shardPosition{})
 		}
 	}
 	return shards
@@ -174,7 +174,7 @@ func (builder *pageBuilder) addReads(reads []*shardRead) (unfinished []topology.
 			orderMillis = max(orderMillis, read.events[index].TimeMillis)
 			builder.Events = append(builder.Events, Event{&read.events[index], read.shard, orderMillis})
 		}
-		switch builder.positions[read.shard.GetIndex()] = read.nextPosition; {
+		switch builder.positions[read.shard.GetIndex()] = read.next; {
 		case read.code == protocol.CodeInvalidRequest:
 			return nil, ErrInvalidCursor
 		case read.code != protocol.CodeOK:
@@ -191,7 +191,7 @@ func (builder *pageBuilder) addReads(reads []*shardRead) (unfinished []topology.
 	})
 	keptCount := min(len(builder.Events), builder.query.Limit)
 	for _, omitted := range slices.Backward(builder.Events[keptCount:]) {
-		builder.positions[omitted.Shard.GetIndex()] = omitted.Position
+		builder.positions[omitted.Shard.GetIndex()].position = omitted.Position
 	}
 	builder.Events = builder.Events[:keptCount]
 	return unfinished, nil

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
@@ -18,6 +19,8 @@ type fakeShard struct {
 	isEvent []bool
 	latency time.Duration
 	isDown  bool
+	// recoveredAtMillis invalidates every position that has an earlier one.
+	recoveredAtMillis int64
 }
 
 type fakeSite struct {
@@ -55,7 +58,10 @@ func (shard *fakeShard) readPage(query *protocol.Query) protocol.Response {
 	if shard.isDown {
 		return protocol.Response{Code: protocol.CodeHomeUnreachable}
 	}
-	page, length := &protocol.EventPage{NextPosition: query.Position}, uint64(len(shard.isEvent))
+	if query.RecoveredAtMillis != 0 && query.RecoveredAtMillis < shard.recoveredAtMillis {
+		return protocol.Response{Code: protocol.CodeInvalidRequest}
+	}
+	page, length := &protocol.EventPage{NextPosition: query.Position, RecoveredAtMillis: shard.recoveredAtMillis}, uint64(len(shard.isEvent))
 	for count := 0; count < query.PageSize && page.NextPosition < min(length, query.Position+scanLength); page.NextPosition++ {
 		if shard.isEvent[page.NextPosition] {
 			event := protocol.Event{Position: page.NextPosition, TimeMillis: int64(page.NextPosition * 7 % 13)} // The clock jumps.
@@ -169,7 +175,7 @@ func TestLongPollsShareTheirRequestsAndEndAtTheFirstEvent(t *testing.T) {
 }
 
 func TestCursorOf200FullShardsFitsInAURLAndDetectsDamage(t *testing.T) {
-	positions := slices.Repeat([]uint64{1<<44 - 1}, 200)
+	positions := slices.Repeat([]shardPosition{{position: 1<<44 - 1}}, 200)
 	cursor := formatCursor("fra", positions)
 	if parsed, err := parseCursor("fra", cursor); len(cursor) > 1900 || !slices.Equal(parsed, positions) {
 		t.Fatalf("length=%d, error=%v", len(cursor), err)
@@ -181,8 +187,24 @@ func TestCursorOf200FullShardsFitsInAURLAndDetectsDamage(t *testing.T) {
 	}
 }
 
+func TestCursorKeepsTheRecoveryTimeOfEachShard(t *testing.T) {
+	runWithSite(t, 2, func(t *testing.T, site *fakeSite, feed *Feed) {
+		site.change(func() { site.shards[1] = fakeShard{isEvent: []bool{true, true, true}, recoveredAtMillis: 1 << 41} })
+		cursors := []string{requirePage(t, feed, Query{Cursor: api.CursorNow, Limit: 1}).NextCursor, requirePage(t, feed, Query{Limit: 1}).NextCursor}
+		site.change(func() { site.shards[1].isDown = true })
+		cursors = append(cursors, requirePage(t, feed, Query{Cursor: cursors[1], Limit: 1}).NextCursor)
+		site.change(func() { site.shards[1].isDown, site.shards[1].recoveredAtMillis = false, 1<<41+1 })
+		for _, cursor := range cursors {
+			if _, err := feed.ReadPage(Query{Cursor: cursor, Limit: 1}, nil); !errors.Is(err, ErrInvalidCursor) {
+				t.Errorf("cursor=%q: error=%v, expected ErrInvalidCursor", cursor, err)
+			}
+		}
+	})
+}
+
 func FuzzParseCursor(f *testing.F) {
-	f.Add(formatCursor("fra", []uint64{0, 1 << 40}))
+	f.Add(formatCursor("fra", []shardPosition{{}, {position: 1 << 40}}))
+	f.Add(formatCursor("fra", []shardPosition{{}, {17 << 52, 1 << 41}}))
 	f.Fuzz(func(t *testing.T, cursor string) {
 		if positions, err := parseCursor("fra", cursor); err == nil && cursor != "" && formatCursor("fra", positions) != cursor {
 			t.Fatalf("cursor=%q is accepted as positions=%v", cursor, positions)

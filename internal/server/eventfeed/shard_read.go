@@ -12,8 +12,8 @@ import (
 const readRetention = 2 * time.Second
 
 type readKey struct {
-	shard    topology.ShardID
-	position uint64
+	shard topology.ShardID
+	start shardPosition
 }
 
 // shardRead is one request to one shard. Pages that continue from the same position share it, so any number of
@@ -26,11 +26,11 @@ type shardRead struct {
 	// done is closed once the fields below are set.
 	done chan struct{}
 
-	// code is not CodeOK if the feed cannot continue from nextPosition now.
-	code         protocol.Code
-	events       []protocol.Event
-	nextPosition uint64
-	hasMore      bool
+	// code is not CodeOK if the feed cannot continue from next now.
+	code    protocol.Code
+	events  []protocol.Event
+	next    shardPosition
+	hasMore bool
 }
 
 func (read *shardRead) isDone() bool {
@@ -43,7 +43,7 @@ func (read *shardRead) isDone() bool {
 }
 
 // startReads returns one read per shard. It shares those that are late, or have started after notBefore.
-func (feed *Feed) startReads(shards []topology.ShardID, positions []uint64, limit int, notBefore time.Time) []*shardRead {
+func (feed *Feed) startReads(shards []topology.ShardID, positions []shardPosition, limit int, notBefore time.Time) []*shardRead {
 	var reads, added []*shardRead
 	var requests []protocol.Request
 	feed.mutex.Lock()
@@ -52,9 +52,9 @@ func (feed *Feed) startReads(shards []topology.ShardID, positions []uint64, limi
 		key := readKey{shard, positions[shard.GetIndex()]}
 		read := feed.reads[key]
 		if read == nil || !read.isLate.Load() && !read.startedAt.After(notBefore) {
-			read = &shardRead{readKey: key, startedAt: time.Now(), done: make(chan struct{}), nextPosition: key.position}
+			read = &shardRead{readKey: key, startedAt: time.Now(), done: make(chan struct{}), next: key.start}
 			feed.reads[key], added = read, append(added, read)
-			query := &protocol.Query{Shard: shard, Position: key.position, PageSize: limit}
+			query := &protocol.Query{Shard: shard, Position: key.start.position, RecoveredAtMillis: key.start.recoveredAtMillis, PageSize: limit}
 			requests = append(requests, protocol.Request{Operation: protocol.OperationReadEvents, Query: query})
 		}
 		reads = append(reads, read)
@@ -102,14 +102,14 @@ func (feed *Feed) decodeResponse(read *shardRead, response *protocol.Response) {
 		read.code = protocol.CodeHomeUnreachable
 		return
 	}
-	read.events, read.nextPosition, read.hasMore = events[:0], page.NextPosition, page.HasMore
+	read.events, read.next, read.hasMore = events[:0], shardPosition{page.NextPosition, page.RecoveredAtMillis}, page.HasMore
 	for index, code := range feed.verifyEvents(events) {
 		switch code {
 		case protocol.CodeOK:
 			read.events = append(read.events, events[index])
 		case protocol.CodeGrantNotFound:
 		default:
-			read.code, read.nextPosition = protocol.CodeHomeUnreachable, events[index].Position
+			read.code, read.next.position = protocol.CodeHomeUnreachable, events[index].Position
 			return
 		}
 	}
