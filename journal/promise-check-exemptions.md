@@ -56,3 +56,8 @@ The short set has the same scenarios as before.
 
 `site-lost-after-cut` failed once on `d40e33c2`. The off-site copy had a grant but not its cancel, so a deletion between the recovery and the settlement got `409 pool_in_use`.
 The checker was right, and [the product was fixed](bug-deletion-refused-for-lost-cancel.md).
+
+A later run of that scenario reported an oversell of one unit, just after the cut. A hold's full release got no response from the site that was then destroyed, and another site granted a unit 33 ms before the hold's expiry.
+The settlement expired the overdue hold, as [it must](settlement.md#overdue-holds), so the repeat of the release reported 0 units. From that the checker inferred that the hold had kept them.
+The guarantees let the repeat of an unanswered, lost write be decided anew, and the record up to the destruction had no oversell. So until its repeat succeeds, such a release may now have returned its units:
+`TestOnlyALostReleaseExplainsTheResaleOfAHold`. The record passes with that rule. That the lost site had executed the release is an inference, since its disks were gone.

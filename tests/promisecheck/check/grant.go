@@ -28,6 +28,8 @@ type grantHistory struct {
 type release struct {
 	start, end record.Time
 	quantity   int64
+	// lostQuantity is what an unanswered attempt can have returned in a lost commit. Its repeat is decided anew, at end.
+	lostQuantity int64
 }
 
 func (checker *checker) buildGrantHistory(id, pool string, calls callList) *grantHistory {
@@ -56,7 +58,7 @@ func (checker *checker) buildGrantHistory(id, pool string, calls callList) *gran
 	for _, call := range calls {
 		grant.expiresAt = max(grant.expiresAt, call.getExpiry())
 	}
-	grant.releases = grant.listReleases()
+	grant.releases = grant.listReleases(checker.mayShowLostCommit)
 	grant.remaining = bounds{grant.computeLowerBound(), grant.computeUpperBound()}
 	return grant
 }
@@ -68,7 +70,7 @@ func (grant *grantHistory) isCartRelease(call *call) bool {
 	return call.Operation == record.Release && call.Pool == "" && !grant.request.Items.IsEmpty()
 }
 
-func (grant *grantHistory) listReleases() []release {
+func (grant *grantHistory) listReleases(mayShowLostCommit func(*call) bool) []release {
 	var releases []release
 	for _, first := range grant.calls {
 		if first.Operation != record.Release || grant.isCartRelease(first) {
@@ -78,7 +80,10 @@ func (grant *grantHistory) listReleases() []release {
 		if first != attempts[0] || attempts.isRejected() {
 			continue
 		}
-		next := release{attempts.getFirstStart(record.Release), never, cmp.Or(first.Quantity, grant.quantity)}
+		next := release{attempts.getFirstStart(record.Release), never, cmp.Or(first.Quantity, grant.quantity), 0}
+		if attempts.findFirst(func(call *call) bool { return !call.IsDecided() && mayShowLostCommit(call) }) != nil {
+			next.lostQuantity = next.quantity
+		}
 		if success := attempts.findFirst((*call).IsSuccess); success != nil {
 			next.end, next.quantity = success.End, success.body.Released
 		}
@@ -95,7 +100,7 @@ func (grant *grantHistory) computeLowerBound() series {
 	start, end := grant.firstGranted.End, grant.getEarliestEnd()
 	instants := []record.Time{start, end}
 	for _, release := range grant.releases {
-		instants = append(instants, release.start)
+		instants = append(instants, release.start, release.end)
 	}
 	return sampleSeries(instants, func(instant record.Time) int64 {
 		if instant < start || instant >= end {
@@ -103,8 +108,10 @@ func (grant *grantHistory) computeLowerBound() series {
 		}
 		remaining := grant.quantity
 		for _, release := range grant.releases {
-			if release.start <= instant {
+			if release.end <= instant {
 				remaining -= release.quantity
+			} else if release.start <= instant {
+				remaining -= max(release.quantity, release.lostQuantity)
 			}
 		}
 		return max(remaining, 0)

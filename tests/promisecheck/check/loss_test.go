@@ -126,3 +126,18 @@ func TestRecoveredSiteMustKnowARecentOpen(t *testing.T) {
 		t.Fatal(report)
 	}
 }
+
+// The settlement expires the overdue hold instead of applying its unanswered release, whose repeat then reports no units.
+func TestOnlyALostReleaseExplainsTheResaleOfAHold(t *testing.T) {
+	loss := record.Event{Kind: record.Loss, Start: convertSeconds(1), End: convertSeconds(19), Description: "fra"}
+	destruction := record.Event{Kind: record.Destruction, Start: convertSeconds(10), End: convertSeconds(10)}
+	for startSeconds, isViolation := range map[float64]bool{9: false, 11: true} {
+		calls, release := makeCorrectFixture(), record.Request{Operation: record.Release, GrantID: "hold", ID: "all"}
+		calls.addCall("unanswered release", startSeconds, release, 0, "")
+		calls.addCall("repeated release", 20, release, 200, `{"released":0}`)
+		insertSale(12, 5)(calls)
+		if report := calls.verifyRecord(testOptions, loss, destruction); (len(report.Violations[NoOversell]) > 0) != isViolation {
+			t.Errorf("startSeconds=%v: expected isViolation=%t, got %v", startSeconds, isViolation, report)
+		}
+	}
+}
