@@ -8,8 +8,7 @@ The shard resumed without a vouch, the grant was `404`, and 9,001 of 9,000 units
 **Cause.** A replicated node updated `wal.bounds` every 100 ms. Damage after those bounds that leaves no later frame header equals a torn write, which must be dropped.
 
 **Fix.** Every flush updates the bounds after its frame and before its acknowledgement, as with [`replicas = 1`](bug-single-replica-wal-tail.md). The file stays open, so that no commit needs a free descriptor.
-The same case now gets `503` in three runs of three, and keeps the grant with one damaged disk. A disk that loses both its last frame and the newer block of `wal.bounds` still equals one that was rolled back.
-`TestAssumptionTwoWALsWithoutLastFrameAndBoundsLoseACommit` shows the loss with two such disks.
+The same case now gets `503` in three runs of three, and keeps the grant with one damaged disk.
 
 A first attempt was given up because other tests failed. These were the causes:
 
@@ -34,3 +33,19 @@ Three tests that count syncs now expect two per flush, and the fixture of `TestW
 
 **Tests.** `TestDamageToTheLastFrameOfTwoWALsStopsTheShard` fails without the fix. `TestWALRepairsOrReportsZerosUpToItsEnd` now copies a replicated disk at each acknowledgement too.
 `TestPowerLossOfAllNodesDuringFlushesMarksNoDisk` shows that torn writes need no operator.
+
+## A missing `wal.bounds`
+
+A model that fixed [the same mistake in off-site copies](bug-damaged-holder-journal.md) noticed that a missing file read as bounds of 0. Two voters without it and without their last frames lost a commit, which was a known issue.
+
+**Fix.** Two frames in one segment are from one process, so the first one's flush has completed, and has created the file. If such a segment has disk format 4 or later, a missing file marks the directory as a copy.
+A count of all frames would not do: repeated power losses during first flushes leave many frames and no file.
+
+**Not chosen.** Counting it as damage. That permits no vouch, and would keep a node with `replicas = 1` from starting.
+
+**Cost.** Two voters that reboot without that file need a vouch.
+
+**What remains has a twin.** A flush writes its frame and one slot concurrently. A power loss that tears both leaves the same bytes as later damage to both, and must need no operator.
+
+**Tests.** `TestTwoWALsWithoutLastFrameAndBoundsLoseNoCommit` was the expected failure. `TestPowerLossesBeforeTheFirstBoundsMarkNoDisk` guards against a false mark,
+and `TestAssumptionTwoWALsWithoutLastFrameAndItsSlotLoseACommit` shows the rest.

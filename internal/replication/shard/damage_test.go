@@ -476,20 +476,58 @@ func TestDamageToTheLastFrameOfTwoWALsStopsTheShard(t *testing.T) {
 }
 
 // Without wal.bounds, a damaged last frame equals a torn write.
-func TestAssumptionTwoWALsWithoutLastFrameAndBoundsLoseACommit(t *testing.T) {
+func TestTwoWALsWithoutLastFrameAndBoundsLoseNoCommit(t *testing.T) {
+	s, index := damageLastFrameOfTwoWALs(t, 1)
+	for _, node := range s.nodes[:2] {
+		node.requireNoError(node.fs.Remove("wal.bounds"))
+	}
+	for range 2 { // The first start creates the file again.
+		s.startAll()
+		s.runFor(5 * time.Second)
+		s.requireHoldAtAnyLeader(index)
+		for _, node := range s.nodes {
+			node.crash()
+		}
+	}
+}
+
+// A flush writes its frame and one slot concurrently, so a power loss can tear both.
+func TestAssumptionTwoWALsWithoutLastFrameAndItsSlotLoseACommit(t *testing.T) {
 	knownbug.ExpectFailure(t, "the leader lacks the committed row", func(t *testing.T) {
 		s, index := damageLastFrameOfTwoWALs(t, 1)
 		for _, node := range s.nodes[:2] {
-			node.requireNoError(node.fs.Remove("wal.bounds"))
+			node.fs.FlipBit("wal.bounds", int64(bytes.LastIndex(node.readFile("wal.bounds"), []byte("hold"))), 0)
 		}
 		s.startAll()
 		s.runFor(5 * time.Second)
-		if leader := s.findLeader(0); leader != nil {
-			if _, hasRow := leader.manager.CloneCommittedRows(0).Get("hold"); !hasRow {
-				t.Errorf("the leader lacks the committed row of index=%d", index)
+		s.requireHoldAtAnyLeader(index)
+	})
+}
+
+func (s *testSite) requireHoldAtAnyLeader(index uint64) {
+	if leader := s.findLeader(0); leader != nil {
+		if _, hasRow := leader.manager.CloneCommittedRows(0).Get("hold"); !hasRow {
+			s.t.Fatalf("the leader lacks the committed row of index=%d", index)
+		}
+	}
+}
+
+func TestPowerLossesBeforeTheFirstBoundsMarkNoDisk(t *testing.T) {
+	for round := range 30 {
+		s := newTestSite(t, uint64(round), newTestCluster(3, 0, 3))
+		for range 4 {
+			s.startAll()
+			for _, node := range s.nodes {
+				if node.manager.restoreMarker.isCopy {
+					t.Fatalf("round=%d: node=%d counts as a copy", round, node.id)
+				}
+			}
+			s.runFor(s.drawDelay(3 * time.Millisecond))
+			for _, node := range s.nodes {
+				node.crash()
 			}
 		}
-	})
+	}
 }
 
 func TestPowerLossOfAllNodesDuringFlushesMarksNoDisk(t *testing.T) {

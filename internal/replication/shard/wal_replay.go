@@ -12,6 +12,9 @@ import (
 	"github.com/escrowd/escrowd/internal/storage/wal"
 )
 
+// firstBoundsVersion is the first diskVersion whose WAL has the file wal.bounds.
+const firstBoundsVersion = 4
+
 // replayLog adds to damages the replicas whose records do not continue their checkpoints.
 func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) error {
 	options := wal.Options{
@@ -24,13 +27,16 @@ func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) e
 	}
 	hasReplayed := map[*replica]bool{}
 	var walVersion byte
-	opened, report, err := wal.Open(m.config.FS, m.config.Executor, options, func(_ uint64, data []byte) error {
+	var firstBoundedSegment uint64
+	opened, report, err := wal.Open(m.config.FS, m.config.Executor, options, func(segment uint64, data []byte) error {
 		m.log.checkpointOffset -= len(data) // Replayed records count toward the next checkpoint.
 		var record logRecord
 		if err := decodeFromDisk(data, &record); err != nil {
 			return err
 		}
-		walVersion = max(walVersion, data[0])
+		if walVersion = max(walVersion, data[0]); firstBoundedSegment == 0 && walVersion >= firstBoundsVersion {
+			firstBoundedSegment = segment
+		}
 		if len(record.Witnessed) > 0 {
 			m.witness.restoreRecords(record.Witnessed)
 			return nil
@@ -71,6 +77,10 @@ func (m *ReplicaManager) replayLog(damages map[topology.ShardID]replicaDamage) e
 		m.config.Logger.Warn("dropped an incomplete last write from the WAL")
 	case report.IsTailRestored:
 		m.config.Logger.Warn("restored an incomplete or damaged last write of the WAL from its copy")
+	}
+	if report.Corruption == nil && firstBoundedSegment != 0 && report.UnboundedSegment >= firstBoundedSegment {
+		m.config.Logger.Warn("the file wal.bounds is missing, so the WAL may lack its last writes")
+		return m.markCopy()
 	}
 	return m.markRestoredLog(walVersion)
 }

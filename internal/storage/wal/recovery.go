@@ -19,6 +19,9 @@ type Recovery struct {
 	TornTail bool
 	// IsTailRestored reports that a torn or damaged frame was replaced by its copy in the file boundsName.
 	IsTailRestored bool
+	// UnboundedSegment is 0 unless the file boundsName is missing. It is then the last segment in which a flush has
+	// completed, which since disk format 4 requires that file.
+	UnboundedSegment uint64
 	// Corruption wraps ErrCorrupt if records that had been durable are damaged or missing.
 	Corruption error
 }
@@ -30,9 +33,10 @@ type walScanner struct {
 	recovery Recovery
 	bounds   loadedBounds
 
-	segments     []*segment // those that hold replayed frames
-	nextSequence uint64     // 0 until a frame is replayed
-	lastContent  []byte     // of the last of segments, up to the end of its replayed frames
+	segments         []*segment // those that hold replayed frames
+	nextSequence     uint64     // 0 until a frame is replayed
+	lastFrameSegment uint64
+	lastContent      []byte // of the last of segments, up to the end of its replayed frames
 }
 
 // scanLog skips the segments below the bounds. They are obsolete, so neither a gap nor damage among them matters.
@@ -117,7 +121,10 @@ func (s *walScanner) replayFrames(number uint64, version uint32, data []byte, of
 		if !isValid || !s.isNextFrame(header) {
 			return offset, nil
 		}
-		s.nextSequence = header.sequence + 1
+		if s.lastFrameSegment == number && s.bounds.content == nil { // Each Open begins a segment, so one process wrote both frames.
+			s.recovery.UnboundedSegment = number
+		}
+		s.nextSequence, s.lastFrameSegment = header.sequence+1, number
 		end := offset + frameHeaderSize + len(payload)
 		for len(payload) > 0 {
 			var record []byte
