@@ -26,13 +26,20 @@ type fileOrigin struct {
 	// SegmentBirth is the latest of the WAL segments that were born after their last modification. Such a file is
 	// a copy with its original's time, as from rsync, which leaves the unchanged identity file alone.
 	SegmentBirth int64
-	// Volume is absent from the files of earlier releases, which ignore it.
-	Volume disk.VolumeID
+	// The other fields are absent from the files of earlier releases, which ignore them.
+	Volume             disk.VolumeID
+	IdentityGeneration uint64
 }
 
 func (origin fileOrigin) isCopyOf(saved fileOrigin) bool {
 	isKnown := origin.IdentityBirth != 0 && saved.IdentityBirth != 0
-	return origin.Volume.DiffersFrom(saved.Volume) || isKnown && (origin.IdentityBirth != saved.IdentityBirth || origin.SegmentBirth > saved.SegmentBirth)
+	return origin.Volume.DiffersFrom(saved.Volume) || areKnownAndDifferent(origin.IdentityGeneration, saved.IdentityGeneration) ||
+		isKnown && (origin.IdentityBirth != saved.IdentityBirth || origin.SegmentBirth > saved.SegmentBirth)
+}
+
+// hasCanaries reports whether the file system tells inodes apart, without which no canary is written.
+func (origin fileOrigin) hasCanaries() bool {
+	return origin.IdentityBirth != 0 || origin.IdentityGeneration != 0
 }
 
 func (m *ReplicaManager) findOrigin() (origin fileOrigin, err error) {
@@ -50,7 +57,7 @@ func (m *ReplicaManager) findOrigin() (origin fileOrigin, err error) {
 		case err != nil:
 			return origin, err
 		case name == identityName:
-			origin.IdentityBirth = times.Birth
+			origin.IdentityBirth, origin.IdentityGeneration = times.Birth, times.Generation
 		// `cpio -a` truncates the modification time to seconds. A clock that is set back lowers the change time too.
 		case time.Duration(times.Birth).Truncate(time.Second) > time.Duration(times.Modification) && times.Change >= times.Birth:
 			origin.SegmentBirth = max(origin.SegmentBirth, times.Birth)
@@ -66,7 +73,7 @@ func (m *ReplicaManager) loadOrigin() (saved fileOrigin, err error) {
 		return saved, nil
 	}
 	if err == nil {
-		_, err = binary.Decode(append(data, make([]byte, binary.Size(saved.Volume))...), binary.LittleEndian, &saved)
+		_, err = binary.Decode(append(data, make([]byte, binary.Size(saved))...), binary.LittleEndian, &saved)
 	}
 	return saved, err
 }
@@ -85,7 +92,7 @@ func (m *ReplicaManager) markCopiedDirectory() error {
 		}
 	}
 	// The canaries are created before the origin, so only a restore removes both.
-	if m.restoreMarker.isMissing = saved.IdentityBirth != 0 && !hasCanary; err != nil || !isCopy {
+	if m.restoreMarker.isMissing = saved.hasCanaries() && !hasCanary; err != nil || !isCopy {
 		return err
 	}
 	return m.markCopy()
@@ -130,33 +137,35 @@ func (m *ReplicaManager) beginRestoreMarker() (err error) {
 func (m *ReplicaManager) saveOriginOfCopy() {
 	m.restoreMarker.isWriting = true
 	walSequence := m.log.wal.GetDurableSequence()
-	var hasBirthTimes bool
+	var hasCanaries bool
 	var restoreMarkerErr error
 	m.config.Executor.Submit(func() (err error) {
-		hasBirthTimes, restoreMarkerErr, err = m.saveOrigin(walSequence)
+		hasCanaries, restoreMarkerErr, err = m.saveOrigin(walSequence)
 		return err
 	}, func(err error) {
 		m.setError(err)
-		m.restoreMarker = restoreMarker{isEnabled: hasBirthTimes}
+		m.restoreMarker = restoreMarker{isEnabled: hasCanaries}
 		m.finishRestoreMarker(restoreMarkerErr)
 	})
 }
 
 // saveOrigin first creates the canaries. It blocks, and uses only Config.FS.
-func (m *ReplicaManager) saveOrigin(walSequence uint64) (hasBirthTimes bool, restoreMarkerErr, err error) {
+func (m *ReplicaManager) saveOrigin(walSequence uint64) (hasCanaries bool, restoreMarkerErr, err error) {
 	saved, loadErr := m.loadOrigin()
 	origin, findErr := m.findOrigin()
 	if err := errors.Join(loadErr, findErr); err != nil {
 		return false, nil, err
 	}
-	if hasBirthTimes = origin.IdentityBirth != 0; hasBirthTimes {
+	if hasCanaries = origin.hasCanaries(); hasCanaries {
 		restoreMarkerErr = recreateCanaries(m.config.FS, walSequence)
 	} else {
-		origin.IdentityBirth, origin.SegmentBirth = saved.IdentityBirth, saved.SegmentBirth // A later start may see them again.
+		volume := origin.Volume
+		origin = saved // A later start may see birth times again.
+		origin.Volume = volume
 	}
 	data, err := binary.Append(nil, binary.LittleEndian, origin)
 	if err == nil && origin != saved {
 		err = storage.WriteAtomicFile(m.config.FS, originFileName, data)
 	}
-	return hasBirthTimes, restoreMarkerErr, err
+	return hasCanaries, restoreMarkerErr, err
 }

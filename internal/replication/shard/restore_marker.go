@@ -16,7 +16,7 @@ import (
 const (
 	// restoreMarkerName is a file that holds its own birth time. It is created anew at each start, and every restoreMarkerInterval while
 	// the WAL grows. A restore puts that content into another inode, whether it creates files or overwrites them. It also holds the WAL's
-	// sequence number, which reveals a restore that leaves this file alone.
+	// sequence number, which reveals a restore that leaves this file alone. Without birth times, the inode's generation follows.
 	restoreMarkerName      = "canary"
 	restoreMarkerInterval  = time.Second
 	restoreMarkerFieldSize = 16
@@ -30,7 +30,7 @@ var restoreMarkerNames = []string{restoreMarkerName, startRestoreMarkerName}
 
 // restoreMarker is the state of the file restoreMarkerName.
 type restoreMarker struct {
-	// isEnabled is false on a file system without birth times.
+	// isEnabled is false on a file system without birth times and generations.
 	isEnabled, isWriting, hasFailed bool
 	// isCopy is set while this file and originFileName must still show that the directory is a copy.
 	isCopy bool
@@ -65,9 +65,13 @@ func readRestoreMarker(fs disk.FS, name string) (isRestored bool, walSequence ui
 	if err != nil {
 		return false, 0, err
 	}
-	birth, walSequence := int64(readRestoreMarkerField(file, 0)), readRestoreMarkerField(file, 1)
+	birth, walSequence, generation := int64(readRestoreMarkerField(file, 0)), readRestoreMarkerField(file, 1), readRestoreMarkerField(file, 2)
 	times, err := fs.GetFileTimes(name)
-	return birth != 0 && times.Birth != 0 && times.Birth != birth, walSequence, errors.Join(err, file.Close())
+	return areKnownAndDifferent(birth, times.Birth) || areKnownAndDifferent(generation, times.Generation), walSequence, errors.Join(err, file.Close())
+}
+
+func areKnownAndDifferent[Number int64 | uint64](first, second Number) bool {
+	return first != 0 && second != 0 && first != second
 }
 
 // recreateCanaries syncs the directory after each, so that no power loss brings a copy's canaries back, or removes both.
@@ -89,8 +93,9 @@ func recreateRestoreMarker(fs disk.FS, name string, walSequence uint64) error {
 		return err
 	}
 	times, err := fs.GetFileTimes(name)
-	if times.Birth != 0 {
-		_, err = file.WriteAt(appendRestoreMarkerField(appendRestoreMarkerField(nil, uint64(times.Birth)), walSequence), 0)
+	if times.Birth != 0 || times.Generation != 0 {
+		data := appendRestoreMarkerField(appendRestoreMarkerField(nil, uint64(times.Birth)), walSequence)
+		_, err = file.WriteAt(appendRestoreMarkerField(data, times.Generation), 0)
 	}
 	if err == nil && name == startRestoreMarkerName {
 		err = file.Sync()

@@ -63,6 +63,7 @@ type testNode struct {
 	id                         topology.NodeID
 	fs                         *disk.MemoryFS
 	births                     map[string]int64 // If it is not nil, fs has birth times. See timedFS.
+	hasOnlyGenerations         bool
 	volumeID                   disk.VolumeID
 	watermarks                 MemoryWatermarks
 	manager                    *ReplicaManager
@@ -257,6 +258,9 @@ func (n *testNode) getConfig() Config {
 	var fs disk.FS = n.fs
 	if n.births != nil {
 		fs = timedFS{n.fs, n.births}
+	}
+	if n.hasOnlyGenerations {
+		fs = generationFS{timedFS{n.fs, n.births}}
 	}
 	if n.volumeID != (disk.VolumeID{}) {
 		fs = volumeFS{fs, n.volumeID}

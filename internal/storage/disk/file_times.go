@@ -6,6 +6,8 @@ type FileTimes struct {
 	Birth int64
 	// A copy can have its original's Modification, but Change is always set from the clock.
 	Modification, Change int64
+	// Generation stands in for an unknown Birth on ext4 and XFS, which draw it for each new inode. It is otherwise 0.
+	Generation uint64
 }
 
 // GetFileTimes implements FS. A MemoryFS has no birth times, so its Clone is like a snapshot of a volume.

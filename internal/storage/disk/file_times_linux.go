@@ -9,9 +9,35 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// getVersionRequest is FS_IOC_GETVERSION, which package unix lacks. It differs from FS_IOC_GETFLAGS only in its type.
+const getVersionRequest = unix.FS_IOC_GETFLAGS&^0xff00 | 'v'<<8
+
 // GetFileTimes implements FS.
 func (d *Directory) GetFileTimes(name string) (FileTimes, error) {
-	return getFileTimes(filepath.Join(d.path, name))
+	path := filepath.Join(d.path, name)
+	times, err := getFileTimes(path)
+	if err == nil && times.Birth == 0 {
+		times.Generation = readGeneration(path)
+	}
+	return times, err
+}
+
+// readGeneration returns 0 if it is unknown. Only ext4 and XFS are known to keep it across mounts.
+func readGeneration(path string) uint64 {
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(path, &fileSystem) != nil || fileSystem.Type != unix.EXT4_SUPER_MAGIC && fileSystem.Type != unix.XFS_SUPER_MAGIC {
+		return 0
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	generation, err := unix.IoctlGetUint32(int(file.Fd()), getVersionRequest)
+	if err != nil {
+		return 0
+	}
+	return uint64(generation)
 }
 
 func getFileTimes(path string) (FileTimes, error) {
