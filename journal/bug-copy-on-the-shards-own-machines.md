@@ -10,10 +10,28 @@
 
 **Not chosen.** Falling back to such a site while the others are unreachable. A cut would then make writes remotely durable on the shard's own machines.
 
-**Not covered.** The configuration has no regions, so other machines of the same region, or one machine under two addresses, count as another site.
-
 **Cost.** The shards of both sites send their whole logs to a third site once, and their remotely durable writes then need that site.
 
 **Tests.** `TestCopyLeavesASiteThatSharesItsShardsMachines` and `TestSitesOnTheSameMachinesHoldCopiesIfThereIsNoOther`.
 
 A second model reviewed the fix on real processes, beside nodes of `121a5fa5`. If the only separate site is listed and not yet started, remotely durable writes get `503` until its nodes run.
+
+## Other machines of the same region
+
+That case was listed as a known issue. A leader preferred the site that responded first, and so always the one in its own region.
+
+**Fix.** A leader times its queries. One response within 5 ms shows that a site is in its region, and four slower ones that it is not. While its holder is that near, it keeps querying the other sites, and moves the copy to a distant one.
+It measures again after each change of the configuration. The move is an ordinary new session, so the protocol and the formats are unchanged.
+
+**Failed attempt.** Timing only the queries that select a holder. An idle shard's session outlasted the move of its holder's site, and nothing was queried.
+
+| Not chosen | Why |
+| --- | --- |
+| A key `region` | `121a5fa5` rejects it, and it helps only where it is set |
+| Refusing a near holder | A load can make a near site look distant, and a silent site has no distance. Three sites in one region would then lose remote durability with one of them |
+
+**Cost.** With three or more sites, one or two more rounds of two queries per leadership and change of the configuration. Remotely durable writes then wait for a distant site, and once for its copy to catch up.
+
+**Not covered.** While no distant site responds, and for up to a minute afterwards, the region holds its own copies, and the status is healthy. So it does if its sites are over 5 ms apart.
+
+**Tests.** `TestCopyLeavesASiteInItsShardsRegion` and `TestReplacementOfAHolderAvoidsTheShardsRegion` fail without the fix. `TestKnownBugRegionThatIsCutOffHoldsItsOwnCopies` shows the rest.

@@ -33,6 +33,7 @@ func ListHolderSites(cluster *topology.Cluster, ownSiteIndex int) []int {
 func (s *Sender) mayHoldCopy(node topology.NodeID) bool {
 	if s.holderSitesCluster != s.config.Cluster {
 		s.holderSitesCluster, s.holderSites = s.config.Cluster, ListHolderSites(s.config.Cluster, s.id.Shard.GetSiteIndex())
+		clear(s.distances) // Nodes may have moved.
 	}
 	return !s.config.Cluster.GetNode(node).Drained && slices.Contains(s.holderSites, node.GetSiteIndex())
 }

@@ -35,6 +35,9 @@ type selection struct {
 	// holderSites caches ListHolderSites of holderSitesCluster.
 	holderSites        []int
 	holderSitesCluster *topology.Cluster
+	// queriedAt has the nodes that owe a response, and distances is by site index.
+	queriedAt map[topology.NodeID]time.Duration
+	distances map[int]siteDistance
 }
 
 type offer struct {
@@ -86,7 +89,7 @@ func (s *Sender) needsQuery(known *peer) bool {
 }
 
 func (s *Sender) getQueryTime() time.Duration {
-	if s.session != nil && !slices.ContainsFunc(s.peers, s.needsQuery) {
+	if s.session != nil && !slices.ContainsFunc(s.peers, s.needsQuery) && !slices.ContainsFunc(s.holderSites, s.needsDistanceQuery) {
 		return deadline.Never
 	}
 	return s.queryAt
@@ -106,10 +109,10 @@ func (s *Sender) advanceSelection() {
 	interval, maxInterval := minCleanupInterval, idleProbeInterval
 	if s.session == nil {
 		interval, maxInterval = minQueryInterval, maxQueryInterval
-		s.addRoundCandidates()
 	}
+	s.addRoundCandidates()
 	for _, node := range s.candidates {
-		s.config.Send(node, protocol.CopyMessage{Kind: protocol.CopyQuery, ID: s.id, Session: s.sessionID})
+		s.sendQuery(node)
 	}
 	s.roundCount, s.queryAt = s.roundCount+1, s.now+min(interval<<min(s.roundCount, 8), maxInterval)
 }
@@ -118,7 +121,7 @@ func (s *Sender) advanceSelection() {
 func (s *Sender) addRoundCandidates() {
 	cluster := s.config.Cluster
 	for siteIndex := range cluster.Sites {
-		if siteIndex == s.id.Shard.GetSiteIndex() {
+		if siteIndex == s.id.Shard.GetSiteIndex() || s.session != nil && !s.needsDistanceQuery(siteIndex) {
 			continue
 		}
 		nodes := listUndrainedNodes(cluster, siteIndex, s.id.Shard.GetIndex()%cluster.Sites[siteIndex].GetInitialShardCount())
@@ -141,17 +144,21 @@ func (s *Sender) queryAllNodes() {
 		if node.GetSiteIndex() != s.id.Shard.GetSiteIndex() && !s.config.Cluster.GetNode(node).IsRemoved() &&
 			!slices.ContainsFunc(s.peers, func(known *peer) bool { return known.node == node }) {
 			s.peers = append(s.peers, &peer{node: node, mayHaveCopy: true})
-			s.config.Send(node, protocol.CopyMessage{Kind: protocol.CopyQuery, ID: s.id, Session: s.sessionID})
+			s.sendQuery(node)
 		}
 	}
 }
 
-// selectHolder prefers the longest copy, and then the site that responded first.
+// selectHolder prefers a site outside the shard's region, then the longest copy, and then the site that responded first.
 func (s *Sender) selectHolder() {
 	getSiteRank := func(node topology.NodeID) int {
 		return slices.IndexFunc(s.offers, func(other offer) bool { return other.node.GetSiteIndex() == node.GetSiteIndex() })
 	}
-	best := slices.MinFunc(s.offers, func(first, second offer) int {
+	offers := s.offers
+	if slices.ContainsFunc(offers, func(other offer) bool { return s.isDistant(other.node) }) {
+		offers = slices.DeleteFunc(slices.Clone(offers), func(other offer) bool { return s.isNear(other.node) })
+	}
+	best := slices.MinFunc(offers, func(first, second offer) int {
 		return cmp.Or(cmp.Compare(second.end.Length, first.end.Length), cmp.Compare(getSiteRank(first.node), getSiteRank(second.node)),
 			cmp.Compare(slices.Index(s.candidates, first.node), slices.Index(s.candidates, second.node)))
 	})
@@ -166,6 +173,9 @@ func (s *Sender) receiveInventory(sender *peer, copies []protocol.StoredCopy) {
 	s.discardReplacedCopies(sender, copies)
 	switch current := s.session; {
 	case !s.checkPrefix(sender, end), !s.mayHoldCopy(sender.node):
+	case current != nil && s.isNear(current.holder) && s.isDistant(sender.node):
+		s.beginSession(sender.node, end)
+	case current != nil && s.isDistant(current.holder) && s.isNear(sender.node):
 	case current != nil:
 		if !current.isRecorded && sender.node != current.holder && end.Length > current.sent.Length+maxResumeBytes {
 			s.beginSession(sender.node, end) // A former holder is back before its successor has caught up.

@@ -79,6 +79,7 @@ func NewSender(config *Config, id protocol.CopyID, term uint64, log LeaderLog) *
 	return &Sender{
 		config: config, log: log, reader: Reader{log, config.Retention, config.Executor}, id: id,
 		sessionID: protocol.CopySession{Term: term}, holderTimeout: minHolderTimeout,
+		selection: selection{queriedAt: map[topology.NodeID]time.Duration{}, distances: map[int]siteDistance{}},
 	}
 }
 
@@ -235,6 +236,7 @@ func (s *Sender) Receive(now time.Duration, from topology.NodeID, message protoc
 		s.getPeer(from).mayHaveCopy = true
 	case message.ID != s.id || message.Session.Term != s.sessionID.Term:
 	case message.Kind == protocol.CopyInventory:
+		s.recordQueryResponse(from)
 		s.receiveInventory(s.getPeer(from), message.Copies)
 	case s.session != nil && from == s.session.holder && message.Session == s.sessionID && len(message.Copies) == 1:
 		s.receiveAck(message, message.Copies[0])
