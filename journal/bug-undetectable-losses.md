@@ -21,7 +21,7 @@ The first must keep selling. The first five have expected failures in `internal/
 | Each commit waits for a remote witness | A cut-off site must keep selling |
 | An idle leader commits every few seconds | It exposes only copies that precede the cut by that long, and no idle cluster would stop writing |
 | A record of a clean stop | Neither execution has one |
-| Polling again after a jump of the wall clock | The run id and the watermark are rolled back too, so no voter can contradict them. A paused site would stall during a cut |
+| Polling again after a jump of the wall clock | With the proof kept, no voter can contradict the run id and the watermark. A jump now [ends the proof](bug-memory-snapshot.md), if the clocks show one in time |
 | A vouch freezes the shard's units until the operator enters the true count | It avoids the oversell but not the loss, and is a new procedure |
 | [Shipping record logs to another site](off-site-copy.md) | It was built later, and still loses the last outcomes, unless each commit waits for it |
 

@@ -3,10 +3,8 @@ package node
 import (
 	"errors"
 	"os"
-	"slices"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
@@ -45,7 +43,7 @@ func findLastWriteTime(directory string) (latest time.Time) {
 func (node *Node) removeLastWriteFile() {
 	isRecovering := true
 	for isRecovering && node.runOnLoop(func() {
-		isRecovering = slices.ContainsFunc(node.engine.GetReplicaManager().GetStatus(), func(status shard.ReplicaStatus) bool { return !status.IsProven })
+		isRecovering = node.hasUnprovenReplica()
 		if !isRecovering {
 			node.executor.Submit(func() error { return node.directory.Remove(lastWriteName) }, func(err error) {
 				if err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -27,7 +27,7 @@ func (node *Node) openEngine() (err error) {
 		DiskWrittenAt: loadLastWriteTime(node.directory, node.config.DataDirectory), CreationRecords: node.openCreationRecords(),
 
 		Cluster: node.GetCluster(), Node: node.config.Node, FS: node.directory, Executor: node.executor, MachineID: readMachineID(),
-		OpenWatermarks: node.openWatermarkFile, AreWatermarksRestorable: !disk.IsInMemory(node.config.WatermarkDirectory),
+		OpenWatermarks: node.openWatermarkFile, AreWatermarksRestorable: node.clockJumps.hasJumped || !disk.IsInMemory(node.config.WatermarkDirectory),
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: node.config.Logger,
 		Send:     node.sendPacket,
 		ReadSite: node.startSiteRead,
@@ -56,6 +56,7 @@ func (node *Node) closeEngine() error {
 
 // Run runs the event loop until ctx ends or the disk fails, and then closes the node. Corruption is
 // not fatal if there are other replicas: reopening discards the damaged one, which is then rebuilt.
+// A clock jump reopens the engine too, which then has no proof.
 func (node *Node) Run(ctx context.Context) error {
 	defer node.close()
 	go node.keepWatermarkFile()
@@ -66,10 +67,14 @@ func (node *Node) Run(ctx context.Context) error {
 	go node.releaseMemoryAfterCompactions()
 	for {
 		err := errors.Join(node.runEngine(ctx), node.closeEngine())
-		if !errors.Is(err, storage.ErrCorrupt) || node.GetCluster().ReplicaCount == 1 {
+		switch {
+		case errors.Is(err, errClockJump):
+			node.config.Logger.Warn("reopening the data directory as after a reboot", "reason", err)
+		case errors.Is(err, storage.ErrCorrupt) && node.GetCluster().ReplicaCount > 1:
+			node.config.Logger.Error("reopening the data directory to rebuild damaged state from peers", "error", err)
+		default:
 			return err
 		}
-		node.config.Logger.Error("reopening the data directory to rebuild damaged state from peers", "error", err)
 		time.Sleep(reopenDelay)
 		if err := node.openEngine(); err != nil {
 			return err
@@ -107,9 +112,14 @@ func (node *Node) addAndRun(enqueue func(*events)) bool {
 // runIteration handles the queued events, and reports false if the engine has failed.
 func (node *Node) runIteration() bool {
 	defer node.signalWakeups()
-	node.inbox.swap(&node.iterationEvents)
+	if node.iterationEvents.isEmpty() { // A clock jump leaves them to the next engine.
+		node.inbox.swap(&node.iterationEvents)
+	}
 	// Leases depend on this order: the clock is read after the events have arrived.
 	now, err := node.clock.readTime()
+	if err == nil {
+		err = node.clockJumps.checkClocks(node.clock.firstReading+now.Monotonic, node.clock.lastReadAt)
+	}
 	if node.iterationErr = err; err != nil {
 		return false
 	}

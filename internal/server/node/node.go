@@ -51,8 +51,9 @@ type Node struct {
 	cluster   atomic.Pointer[topology.Cluster]
 	startedAt time.Time
 	directory *disk.Directory
-	// watermarks belongs to the event loop while that runs.
+	// watermarks and clockJumps belong to the event loop while that runs.
 	watermarks map[shard.WatermarkFile]*disk.BootMemory
+	clockJumps clockJumpDetector
 	transport  *transport.Transport
 	aggregator *poolview.Aggregator
 	inbox      inbox
@@ -122,7 +123,7 @@ func (node *Node) close() {
 	node.inbox.close()
 	var group events
 	node.inbox.swap(&group)
-	for _, submitted := range group.submissions {
+	for _, submitted := range append(group.submissions, node.iterationEvents.submissions...) {
 		node.rejectAll(submitted, protocol.CodeHomeUnreachable)
 	}
 	close(node.stopped)

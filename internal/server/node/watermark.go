@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -30,6 +31,9 @@ func (node *Node) openWatermarks() error {
 		}
 		hasWatermark = hasWatermark || slices.Max(slots) != 0
 	}
+	if err := node.clockJumps.openMemory(config); err != nil {
+		return errors.Join(err, node.closeWatermarks())
+	}
 	if !disk.IsInMemory(config.WatermarkDirectory) {
 		config.Logger.Warn("--watermark-dir is not in a tmpfs, so every start counts as a reboot", "watermark_directory", config.WatermarkDirectory)
 	} else if names, _ := node.directory.List(); len(names) > 0 && !hasWatermark { // The engine reports an error of List.
@@ -51,18 +55,30 @@ func (node *Node) openWatermarkFile(file shard.WatermarkFile) ([]byte, error) {
 	return node.watermarks[file].Bytes, nil
 }
 
+func (node *Node) listBootMemories() []*disk.BootMemory {
+	memories := slices.Collect(maps.Values(node.watermarks))
+	if node.clockJumps.memory != nil {
+		memories = append(memories, node.clockJumps.memory)
+	}
+	return memories
+}
+
 func (node *Node) closeWatermarks() (err error) {
-	for _, memory := range node.watermarks {
+	for _, memory := range node.listBootMemories() {
 		err = errors.Join(err, memory.Close())
 	}
 	return err
 }
 
-// keepWatermarkFile undoes a deletion of the file, such as by systemd's RemoveIPC, until the node stops.
+// keepWatermarkFile undoes a deletion of the file, such as by systemd's RemoveIPC, until the node stops. It also ends
+// the doubt of a clock jump once every replica has recovered.
 func (node *Node) keepWatermarkFile() {
 	var wasDeleted, isErrorLogged bool
 	var err error
-	for node.runOnLoop(func() { wasDeleted, err = node.restoreWatermarkFiles() }) {
+	for node.runOnLoop(func() {
+		node.clockJumps.hasJumped = node.clockJumps.hasJumped && node.hasUnprovenReplica()
+		wasDeleted, err = node.restoreWatermarkFiles()
+	}) {
 		if err != nil && !isErrorLogged {
 			node.config.Logger.Error("cannot restore the watermark file, so the next start will count as a reboot", "error", err)
 		} else if err == nil && wasDeleted {
@@ -73,8 +89,12 @@ func (node *Node) keepWatermarkFile() {
 	}
 }
 
+func (node *Node) hasUnprovenReplica() bool {
+	return slices.ContainsFunc(node.engine.GetReplicaManager().GetStatus(), func(status shard.ReplicaStatus) bool { return !status.IsProven })
+}
+
 func (node *Node) restoreWatermarkFiles() (wasDeleted bool, err error) {
-	for _, memory := range node.watermarks {
+	for _, memory := range node.listBootMemories() {
 		wasFileDeleted, fileErr := memory.RestoreFile()
 		wasDeleted, err = wasDeleted || wasFileDeleted, errors.Join(err, fileErr)
 	}
@@ -84,6 +104,7 @@ func (node *Node) restoreWatermarkFiles() (wasDeleted bool, err error) {
 // RemoveWatermarks deletes the watermarks of a stopped cluster. Each node's next start then counts as a reboot.
 func RemoveWatermarks(directory string, cluster *topology.Cluster) (err error) {
 	for _, id := range cluster.ListNodes() {
+		err = errors.Join(err, disk.RemoveBootMemory(directory, formatClockKey(cluster, id)))
 		for _, file := range shard.ListWatermarkFiles(cluster, id) {
 			err = errors.Join(err, disk.RemoveBootMemory(directory, formatWatermarkKey(cluster, id, file)))
 		}
