@@ -18,7 +18,7 @@ The commit is the `Displaced` point of the node's witness record, which contradi
 **Cost.** A small WAL record, at most once per tick while a poll is stuck beside later commits.
 
 **Not covered.** A poller that stops before its first election timeout, after about 0.4 s, and one that never reaches the voter with the commit. The latter is [undetectable](bug-undetectable-losses.md).
-The Spin models were not extended. The rule only keeps evidence that rule 13 already obeys, and the exhaustive fault sequences run with it.
+The model `poller` has the rule, and reaches the first of these losses. The exhaustive fault sequences run with it too.
 Of 750 random sequences of depth 5, two end in a known stall after the remedy with the rule, and three without it.
 
 **Tests.** `TestPollerKeepsALearnedCommitAcrossARestart` and `TestRemedyElectsNoDiskThatKnewOfALaterCommit` both fail under `missing_commit_not_saved`.
