@@ -19,39 +19,44 @@ const stallGraceCost = 100 * time.Millisecond
 // expiryGrace is a period in which a leader postpones expiries, so that routers can deliver the confirms and extensions
 // that they received during an outage.
 type expiryGrace struct {
-	startedAt time.Duration
+	startedAt, duration time.Duration
 	// It applies to the holds with a deadline from minDeadline on, in shard time.
 	minDeadline time.Duration
 }
 
 // detectStall starts a grace period if the process has not run from leader.now until now, although one of its timers was due.
 func (leader *leader) detectStall(now time.Duration) {
+	const maxTimerDelay = 2 * retry.Resolution
 	gap, shardTime := now-leader.now.Monotonic, leader.getShardTime()
-	if gap < timing.FirstProbeDelay {
+	if gap <= maxTimerDelay {
 		return
 	}
-	const maxTimerDelay = 2 * retry.Resolution
 	if gap-maxTimerDelay > clockSaveInterval || shardTime+gap-maxTimerDelay > leader.ledger.GetEarliestExpiry() || now-maxTimerDelay > leader.postponedExpiries.GetEarliest() {
-		leader.graces = slices.DeleteFunc(leader.graces, func(grace expiryGrace) bool { return leader.now.Monotonic-grace.startedAt >= timing.ExpiryGracePeriod })
-		for index := range leader.graces {
-			leader.graces[index].startedAt += gap - stallGraceCost
+		leader.graces = slices.DeleteFunc(leader.graces, func(grace expiryGrace) bool { return leader.now.Monotonic-grace.startedAt >= grace.duration })
+		// After a short stall the calls still wait in the sockets. After a longer one, routers may have to resend them.
+		duration := gap
+		if gap >= timing.FirstProbeDelay {
+			duration = timing.ExpiryGracePeriod
+			for index := range leader.graces {
+				leader.graces[index].startedAt += gap - stallGraceCost
+			}
 		}
-		leader.graces = append(leader.graces, expiryGrace{startedAt: now, minDeadline: shardTime - maxWallClockWait})
+		leader.graces = append(leader.graces, expiryGrace{startedAt: now, duration: duration, minDeadline: shardTime - maxWallClockWait})
 	}
 }
 
 // getRemainingGrace returns the time until the end of the last grace period that applies to a hold, if one does.
 func (leader *leader) getRemainingGrace(record *ledger.Record) (remaining time.Duration, isCovered bool) {
 	holdDeadline := time.Duration(record.GetDeadlineMillis()) * time.Millisecond
-	for _, grace := range slices.Backward(leader.graces) {
+	for _, grace := range leader.graces {
 		elapsed := leader.now.Monotonic - grace.startedAt
 		// An extension hides the time of the grant.
 		mayPredateGrace := record.ExtendedUntilMillis != 0 || holdDeadline-time.Duration(record.TTLMillis)*time.Millisecond < leader.getShardTime()-elapsed
-		if mayPredateGrace && holdDeadline >= grace.minDeadline {
-			return timing.ExpiryGracePeriod - elapsed, true
+		if mayPredateGrace && holdDeadline >= grace.minDeadline && (!isCovered || grace.duration-elapsed > remaining) {
+			remaining, isCovered = grace.duration-elapsed, true
 		}
 	}
-	return 0, false
+	return remaining, isCovered
 }
 
 // isLateDuringGrace reports whether a confirm or an extension would succeed only because of the grace period, which is not meant for it.

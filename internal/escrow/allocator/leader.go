@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/broker"
 	"github.com/escrowd/escrowd/internal/escrow/lease"
@@ -44,7 +45,7 @@ type leader struct {
 func newLeader(now Time, config Config, loaded *ledger.Ledger) *leader {
 	shard, outbox := config.Log.GetShard(), newOutbox(config, loaded)
 	created := &leader{
-		Config: config, shard: shard, now: now, ledger: loaded, outbox: outbox, termStartedAt: now.Monotonic, graces: []expiryGrace{{startedAt: now.Monotonic}},
+		Config: config, shard: shard, now: now, ledger: loaded, outbox: outbox, termStartedAt: now.Monotonic, graces: []expiryGrace{{startedAt: now.Monotonic, duration: timing.ExpiryGracePeriod}},
 		tree:   &broker.Tree{Cluster: config.getServingCluster(), Shard: shard, Peers: outbox, Counters: config.Counters},
 		leases: lease.NewLeader(now.Monotonic, config.Cluster, outbox, shard, config.Log.GetTerm()),
 	}

@@ -78,7 +78,8 @@ func TestReplayExpiresAnOverdueHold(t *testing.T) {
 	shard, hold := newSingleShard(t), makeCart("order", 100, testPool)
 	shard.createPools(10, testPool)
 	shard.expectCode(protocol.CodeOK, hold)
-	shard.now = Time{Monotonic: shard.now.Monotonic + 200*time.Millisecond, WallMillis: 200}
+	shard.runIterations(90) // A longer step than the next would be a stall.
+	shard.now = Time{Monotonic: shard.now.Monotonic + 20*time.Millisecond, WallMillis: 200}
 	if replay := shard.expectCode(protocol.CodeOK, hold); !replay.Replayed || replay.GrantState != protocol.StateExpired {
 		t.Errorf("response=%+v, expected a replay with GrantState=%v", replay, protocol.StateExpired)
 	}
@@ -103,4 +104,42 @@ func TestFurtherStallsNeitherEndNorPerpetuateAGracePeriod(t *testing.T) {
 			shard.expectCode(expected, request)
 		}
 	}
+}
+
+// The completion waits in a socket while the leader is paused for less than timing.FirstProbeDelay.
+func TestShortStallAcrossAnExpiryLeavesTimeForACompletion(t *testing.T) {
+	const stallDuration = 220 * time.Millisecond
+	for _, request := range holdCompletions {
+		for delay, expected := range map[time.Duration]protocol.Code{0: protocol.CodeOK, stallDuration: protocol.CodeExpired} {
+			shard := newSingleShard(t)
+			shard.createPools(10, testPool)
+			shard.expectCode(protocol.CodeOK, makeCart("order", 1000, testPool))
+			shard.runIterations(850)
+			shard.now.WallMillis = 850
+			shard.simulateStall(stallDuration)
+			shard.runIterations(int(delay.Milliseconds()))
+			request.ReceivedAtMillis = 860
+			shard.expectCode(expected, request)
+		}
+	}
+}
+
+func TestShortStallDoesNotShortenAGracePeriod(t *testing.T) {
+	shard := newSingleShard(t)
+	shard.createPools(10, testPool)
+	shard.expectCode(protocol.CodeOK, makeCart("order", 1000, testPool))
+	shard.simulateStall(1100 * time.Millisecond)
+	shard.simulateStall(100 * time.Millisecond)
+	shard.runIterations(400)
+	shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationConfirm, ID: "order", ReceivedAtMillis: 900})
+}
+
+func TestRepeatedShortStallsDoNotPerpetuateAHold(t *testing.T) {
+	shard := newSingleShard(t)
+	shard.createPools(10, testPool)
+	shard.expectCode(protocol.CodeOK, makeCart("order", 1000, testPool))
+	for range 10 {
+		shard.simulateStall(200 * time.Millisecond)
+	}
+	shard.expectCode(protocol.CodeExpired, protocol.Request{Operation: protocol.OperationConfirm, ID: "order", ReceivedAtMillis: 900})
 }

@@ -72,6 +72,19 @@ func TestKnownBugTimelyConfirmAtAPausedNodeIsLate(t *testing.T) {
 	knownbug.ExpectFailure(t, "-> expired", func(t *testing.T) { confirmDuringPause(t, 0, 0, 2) })
 }
 
+// The router receives the confirm about 50 ms before the expiry, and needs 150 ms to forward it.
+func TestKnownBugConfirmThatIsBeingForwardedIsLate(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "-> expired", func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{3, 3}, MinRoundTrip: 300 * time.Millisecond, MaxRoundTrip: 300 * time.Millisecond}, 1000)
+		home, router := topology.MakeShardID(0, 0), topology.MakeNodeID(1, 0)
+		confirm := protocol.Request{Operation: protocol.OperationConfirm, ID: scenario.MakeShardID(home)}
+		scenario.expectCode(protocol.CodeOK, 0, makeHold(confirm.ID, 1, 3*time.Second))
+		scenario.RunFor(2950 * time.Millisecond)
+		scenario.expectSuccess(router, confirm)
+	})
+}
+
 // The router that keeps a call after its retryable response is cut off until a deletion has freed the id. On odd seeds a new hold has the id by then.
 func TestDetachedCompletionHasNoEffectOnAFreedID(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
