@@ -30,3 +30,12 @@ Without a leader until 1 s after `expires_at`, the confirm got `503` and its rep
 
 A second model reviewed the longer outages on real processes, and fixed [a confirm of a reused id](bug-detached-confirm-of-reused-id.md) and [a second stall](bug-second-stall-ends-grace.md). With 16,000 confirms kept,
 a node used 8% of a core and 72 MiB, and all succeeded. Overdue holds stay allocated during the grace period, so a buyer can get `sold_out` beside them.
+
+## Why the rest stays
+
+**A confirm that no running node can deliver.** Compare a run in which it waits in a killed, paused or cut-off node with one in which it was never sent. The leader sees the same in both, and in the second it must expire the hold on time.
+It may then sell the units again, so no later evidence can help. A node that saved the call, or read its arrival time from the kernel, would help only if it returned within the next leader's grace period. That was not built.
+The 2 minutes and the 16,384 calls bound a node's memory. Larger values would move those limits, and keep an abandoned confirm in force for longer.
+
+**A revoked token.** A revocation refuses the calls that a node reads after it. The kept call was authorized at its receipt, and its `503` left it undecided, like a write in the log of a leader that then loses its quorum: that too commits when the shard returns.
+Dropping it would give `409 expired` to a paid order whose seller rotates its token during the outage. So it is not dropped.

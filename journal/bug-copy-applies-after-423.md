@@ -29,6 +29,7 @@ The watermarks are per node. An attempt that got `503` at one node could reach t
 **Test.** `TestAbandonedAttemptHasNoEffectAfterItsRetryGotPoolClosed` failed before, on 4 of 4 seeds.
 
 **No fix exists** for an attempt that a client or a proxy gave up before a node had read it. A paused node reads the same bytes at the same time as in a run in which the caller repeats the id after the opening, and that repeat must be granted.
+The close of its connection is no sufficient evidence: it can be lost, or follow a check. That check [was built for deletions, and removed](bug-delayed-deletion.md). Their remedy, a saved refusal, would here refuse the repeat after the opening.
 `TestKnownBugAbandonedAttemptIsGrantedAfterItsRetryGotPoolClosed` shows it.
 
 A second model reviewed this, and saw no `423` for an open pool on real processes, also at an added site. It found by reading that a recovery or an older leader can lower the count below a router's, whose abandoned

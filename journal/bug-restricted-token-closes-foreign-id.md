@@ -11,5 +11,6 @@
 Two simpler fixes were rejected. A `403` would leave such a token without a way to cancel an order whose request has timed out. A mandatory id prefix would not help the tokens that exist.
 
 **Cost.** It needs cluster version 9. Other tokens read such an id as unused. Sellers without an id prefix still share one space of ids, so one can take an id with a grant request of its own.
+That cannot change: a token of the same seller with another scope sends the same bytes as a retry, which must not be granted twice.
 
 **Test.** `TestScopeAppliesToEveryCallAndTransport`, `TestSettlementKeepsGrantWhoseIDAnotherScopeHasCancelled`.

@@ -4,7 +4,7 @@
 
 **A suspend that both clocks miss.** The resumed site uses leases that have expired, for up to 1.5 s. Its inputs are those of a site that never stopped, so no local
 rule helps. Only a round trip to every site for each refusal would, which [leases exist to avoid](suspended-clocks.md).
-It was [built, but is not merged](suspended-clocks.md#a-round-trip-per-refusal).
+It was [built, but is not merged](suspended-clocks.md#a-round-trip-per-refusal), and neither is a [validation inside the site](suspended-clocks.md#validation-inside-the-site).
 `TestAssumptionSuspendThatBothClocksMissCausesNoRefusal` shows it.
 
 **A forward jump of the wall clock** expired holds early, and their confirms got `409 expired`. A leader now remembers its readings before each jump of 100 ms or

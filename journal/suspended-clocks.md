@@ -38,3 +38,25 @@ It first seemed to break the promise of progress: 438 and 559 of 10,000 calls ti
 Three of them bound the refusals' waits at 10 ms, which no fix of this bug can meet, and the fourth, `TestRejectedRequestsDrawNoRightsFromAQuietSite`, was not traced. The long suite ran only in part.
 
 The prototype is commit `af06087f`, which the next commit reverts. It needs `make generate`.
+
+## Validation inside the site
+
+A suspend of one machine suffices: `TestAssumptionHiddenSuspendOfOneLeaderCausesNoRefusal` hides 240 ms from a cut-off leader, which is too short for an election. Its followers' clocks do show that.
+
+The refusal's own commit cannot carry their readings, because a refusal that is in the log is final: the next leader replays it. So a second prototype computed a bound, committed an entry, and only then refused the calls that had arrived before.
+Every lease grant also waited for a new entry, since a deposed leader's confirmation rests on its clock too. It sent no readings yet, so these simulator figures are only the cost of the wait.
+
+| Test | Leases | Validated by a commit |
+| --- | --- | --- |
+| `TestPacketsDoNotGrowWithSoldOutShows`: refusals' p50 and p90 | 2.9 and 4 ms | 7.5 and 11 ms, and fails |
+| The same: flushes a second | 298 | 578 |
+| `TestSteadyReleasesDoNotStarveRefusals`: refusals' p50 | 5 ms | 11 ms, and fails |
+| `TestExcessDemandOnSlowLinksIsDecided` | Passes | Two calls time out, on one seed |
+| `TestChoicesBoundTheirP95Wait` | Passes | Fails: 3 of 32 seeds exceed 300 ms |
+
+It is not merged, and the last two failures were not traced. A query without a flush would wait less, and was not built.
+
+**No evidence from inside a site ends the bug.** Take two runs in which a site is cut off. In one nothing else happens. In the other all its machines are suspended until their leases have expired, and another site releases a unit.
+Its nodes see the same in both. So every refusal waits for another site, or a release waits for the heal of every cut, or one refusal is false.
+
+By reading, the round trip per refusal is not enough either. A deposed grantor still trusts its confirmation, and a suspend between the responses of two sites adds up floors that were never true together.
