@@ -7,8 +7,12 @@
 **Cause.** A follower of a shard that waits to be registered reports no problem, so it counted as a replica that serves.
 
 **Failed attempt.** A replica was to count only once its shard had responded to this process. The nodes stayed ready: pending shards exchange registration messages,
-and the directory takes any reply as proof that a shard serves. Routing depends on that rule, so it was left. The bug is open.
+and the directory takes any reply as proof that a shard serves. Routing depends on that rule, so it was left.
 
-`cluster status` also says that such a shard's voters have elected no leader, and advises to wait. A model that read the manual against a running cluster saw that.
+**Fix.** A replica counts only once it has applied its shard's registration, or is halted. Its own rows show that, without the directory.
 
-**Test.** `TestKnownBugNodesAreReadyDuringAnUnfinishedBootstrap`.
+`cluster status` also said that such a shard's voters had elected no leader, as a model saw that read the manual against a running cluster. It now has a finding for a leader that waits for its registrars.
+
+**Cost.** A follower of a new shard is ready up to one heartbeat later.
+
+**Tests.** `TestNodesAreNotReadyDuringAnUnfinishedBootstrap`, `TestStatusNamesShardsThatWaitForTheirRegistrars`.

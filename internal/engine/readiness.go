@@ -37,7 +37,8 @@ func (engine *Engine) IsReady() bool {
 		}
 		switch {
 		case replica.Problem == "" || replica.IsHalted:
-			hasVoter, hasSoundReplica = true, true
+			// A follower has no problem while its new shard waits for the registrars.
+			hasVoter, hasSoundReplica = true, hasSoundReplica || replica.IsHalted || engine.replicas.HasServed(replica.Shard)
 		case replica.IsStalled, isUnprovenVoter(&replica, node):
 			isReady = false
 		case isRequiredVoter(&replica, node):

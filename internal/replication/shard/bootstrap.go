@@ -129,6 +129,12 @@ func (r *replica) recordJoinedVoter(id group.MemberID, response *recovery.PollRe
 	}
 }
 
+// HasServed reports whether this node's replica of shard has applied the shard's registration.
+func (m *ReplicaManager) HasServed(shard topology.ShardID) bool {
+	r := m.findReplica(shard)
+	return r != nil && r.hasServed
+}
+
 // MayHaveBeenCreated reports whether this node has evidence that would prevent a creation of shard.
 func (m *ReplicaManager) MayHaveBeenCreated(shard topology.ShardID) bool {
 	if r := m.findReplica(shard); r != nil && (r.recovery.MayHaveBeenCreated() || r.hasRecordOfIncarnation()) {

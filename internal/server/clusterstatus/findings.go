@@ -134,6 +134,11 @@ func (survey *survey) diagnoseStop(id topology.ShardID) api.Finding {
 		}
 	case hasReplica(func(replica replicaReport) bool { return replica.IsStalled }):
 		return api.Finding{Problem: "stopped: writes do not complete", Action: "Check the voters' disks and links.", Runbook: "shard-that-commits-nothing"}
+	case hasReplica(func(replica replicaReport) bool { return strings.Contains(replica.Problem, "shards to register it") }):
+		return api.Finding{
+			Problem: "stopped: the new shards wait for other shards to register them",
+			Action:  "Act on the findings of the other shards, and copy the latest cluster.toml to every host.", Runbook: "node-that-is-not-ready",
+		}
 	case !hasLog && survey.cluster.GetRecoveryNumber(id) > 0: // The nodes report nothing of the retired incarnation's files.
 		return api.Finding{
 			Problem: "stopped: no responding voter has data of the new incarnation",
