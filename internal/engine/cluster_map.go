@@ -3,10 +3,12 @@ package engine
 import (
 	"errors"
 	"maps"
+	"slices"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/shard"
 )
 
 // The configuration lists a shard before it exists, so new ids and rights go only to the shards of the serving map
@@ -83,7 +85,7 @@ func (engine *Engine) isConfigurationOutdated() bool {
 
 // getKnownMapVersion includes the committed versions, because a restart loses servingMapVersion.
 func (engine *Engine) getKnownMapVersion() uint32 {
-	version := engine.servingMapVersion
+	version := max(engine.servingMapVersion, engine.reportedMapVersion)
 	for _, leader := range engine.leaders {
 		if leader.IsServing() {
 			version = max(version, leader.GetMapVersion())
@@ -92,9 +94,20 @@ func (engine *Engine) getKnownMapVersion() uint32 {
 	return version
 }
 
+// isMapUnconfirmed reports whether the node is out of contact with the serving shards, which would tell it of a newer map.
+func (engine *Engine) isMapUnconfirmed() bool {
+	if slices.ContainsFunc(engine.leaders, (*leader).IsServing) {
+		return false
+	}
+	// IsReady probes that route on a node without voters. Any other node notices a cut by its replicas.
+	route, replicas := engine.getOwnRoute(), engine.replicas.GetStatus()
+	hasNoProblem := func(replica shard.ReplicaStatus) bool { return replica.Problem == "" }
+	return !route.hasStarted || route.isUnreachable() || len(replicas) > 0 && !slices.ContainsFunc(replicas, hasNoProblem)
+}
+
 // getSingleSiteCode returns the result of a remotely durable request, if the configuration lists one site.
 func (engine *Engine) getSingleSiteCode() protocol.Code {
-	if engine.isConfigurationOutdated() {
+	if engine.isConfigurationOutdated() || engine.isMapUnconfirmed() {
 		return protocol.CodeHomeUnreachable
 	}
 	return protocol.CodeSingleSite
@@ -103,7 +116,7 @@ func (engine *Engine) getSingleSiteCode() protocol.Code {
 // getUnknownShardCode returns the result of a request for a site or shard that the configuration does not list.
 func (engine *Engine) getUnknownShardCode(id string) protocol.Code {
 	_, err := engine.config.Cluster.GetHomeShard(id)
-	if engine.isConfigurationOutdated() || errors.Is(err, topology.ErrUnknownIncarnation) {
+	if engine.isConfigurationOutdated() || errors.Is(err, topology.ErrUnknownIncarnation) || errors.As(err, new(topology.UnlistedHomeError)) && engine.isMapUnconfirmed() {
 		return protocol.CodeHomeUnreachable
 	}
 	return protocol.CodeInvalidRequest

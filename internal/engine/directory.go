@@ -119,10 +119,14 @@ func (directory *directory) handleEnvelope(from topology.NodeID, envelope *proto
 func (directory *directory) describeLeader(shard topology.ShardID) protocol.LeaderNotice {
 	engine := directory.engine
 	if leader := engine.findLeader(shard); leader != nil {
-		return protocol.LeaderNotice{
+		notice := protocol.LeaderNotice{
 			Shard: shard, Node: engine.config.Node, Term: leader.leadership.GetTerm(), IsServing: leader.IsServing(), IsHalted: leader.IsHalted(),
 			OutputDelay: leader.GetOutputDelay(engine.now.Monotonic),
 		}
+		if notice.IsServing {
+			notice.MapVersion = leader.GetMapVersion()
+		}
+		return notice
 	}
 	if node, term, found := engine.replicas.GetLeader(shard); found && node != engine.config.Node {
 		directory.handleNotice(protocol.LeaderNotice{Shard: shard, Node: node, Term: term})

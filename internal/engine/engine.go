@@ -75,6 +75,8 @@ type Engine struct {
 	retirements    retirementTracker
 	// lowSpaceDeadlines holds the time at which each shard's last notice with IsSpaceLow expires.
 	lowSpaceDeadlines map[topology.ShardID]time.Duration
+	// reportedMapVersion is the highest LeaderNotice.MapVersion that the node has received.
+	reportedMapVersion uint32
 	// servingCluster is the part of config.Cluster up to servingMapVersion, with this node's site in any case.
 	servingMapVersion uint32
 	servingCluster    *topology.Cluster
@@ -154,6 +156,7 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 		engine.replicas.Receive(now.Monotonic, from, message)
 	}
 	for _, notice := range packet.LeaderNotices {
+		engine.reportedMapVersion = max(engine.reportedMapVersion, notice.MapVersion)
 		engine.directory.recordRoundTrip(notice, packet.EchoedQueryTime)
 		engine.directory.handleNotice(notice)
 		engine.queryLikelyReplica(notice)

@@ -20,12 +20,7 @@ const shardStartTimeout = 10 * time.Second
 // that is being added, because such a state can hold for every node of a site that sells. Readiness depends on nothing
 // outside the site, except while a shard needs its witnesses, and in the first seconds of a witness without its records.
 func (engine *Engine) IsReady() bool {
-	cluster, node := engine.config.Cluster, engine.config.Node
-	ownShard, found := cluster.FindPreferredShard(node)
-	if !found {
-		ownShard = topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%cluster.Sites[node.GetSiteIndex()].GetInitialShardCount())
-	}
-	ownRoute := engine.directory.getRoute(ownShard)
+	node, ownRoute := engine.config.Node, engine.getOwnRoute()
 	isReady := (ownRoute.hasStarted || engine.probeIsStopped(ownRoute)) && !engine.replicas.IsDiscovering() && !engine.replicas.IsAwaitingRecords()
 	// A shard that is being added must not take the nodes of other shards out of a load balancer.
 	replicas := slices.DeleteFunc(engine.getReplicaStatuses(), func(replica protocol.ReplicaStatus) bool { return !engine.servingCluster.HasShard(replica.Shard) })
@@ -53,6 +48,16 @@ func (engine *Engine) IsReady() bool {
 	isReady = isReady && !slices.ContainsFunc(replicas, func(replica protocol.ReplicaStatus) bool { return !replica.IsProven })
 	engine.directory.expectReply(ownRoute) // Only probes tell a node without voters that its site has stopped.
 	return isReady && ownRoute.hasStarted && (ownRoute.isHalted || !ownRoute.isUnreachable())
+}
+
+// getOwnRoute returns the route of the shard that the node prefers to lead, or that a spare follows.
+func (engine *Engine) getOwnRoute() *route {
+	cluster, node := engine.config.Cluster, engine.config.Node
+	ownShard, found := cluster.FindPreferredShard(node)
+	if !found {
+		ownShard = topology.MakeShardID(node.GetSiteIndex(), node.GetIndex()%cluster.Sites[node.GetSiteIndex()].GetInitialShardCount())
+	}
+	return engine.directory.getRoute(ownShard)
 }
 
 // probeIsStopped keeps a shard probed, and reports whether it ignores the probes.

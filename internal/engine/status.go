@@ -10,7 +10,7 @@ import (
 func (engine *Engine) GetStatus() protocol.NodeStatus {
 	status := protocol.NodeStatus{Node: engine.config.Node, Replicas: engine.getReplicaStatuses(), Counters: engine.counters}
 	status.ServingMapVersion, status.ConfiguredMapVersion = engine.servingMapVersion, engine.config.Cluster.GetMapVersion()
-	status.KnownMapVersion = engine.getKnownMapVersion()
+	status.KnownMapVersion, status.IsMapUnconfirmed = engine.getKnownMapVersion(), engine.isMapUnconfirmed()
 	replicaCounters := engine.replicas.GetCounters()
 	status.Counters.Fsyncs, status.Counters.Elections = replicaCounters.Fsyncs, replicaCounters.Elections
 	status.Counters.Compactions = replicaCounters.Compactions

@@ -97,6 +97,8 @@ type LeaderNotice struct {
 	OutputDelay time.Duration
 	// IsSpaceLow is set in the notices that a leader repeats to its site while it refuses new holds for lack of storage.
 	IsSpaceLow bool
+	// MapVersion is the committed version of a shard that serves. It is 0 in the notice of an earlier build.
+	MapVersion uint32
 }
 
 // Envelope batches the messages from one shard's leader to another's, across pools.

@@ -1380,8 +1380,8 @@ func (z HandoffKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaderNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Shard))
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendUint64(o, z.Term)
@@ -1389,6 +1389,7 @@ func (z *LeaderNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsHalted)
 	o = msgp.AppendDuration(o, z.OutputDelay)
 	o = msgp.AppendBool(o, z.IsSpaceLow)
+	o = msgp.AppendUint32(o, z.MapVersion)
 	return
 }
 
@@ -1465,6 +1466,14 @@ func (z *LeaderNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MapVersion, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MapVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1479,7 +1488,7 @@ func (z *LeaderNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaderNotice) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 

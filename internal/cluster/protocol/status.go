@@ -21,7 +21,9 @@ type NodeStatus struct {
 	ServingMapVersion, ConfiguredMapVersion uint32
 	// KnownMapVersion is as in MapReport.
 	KnownMapVersion uint32
-	Storage         StorageUsage
+	// IsMapUnconfirmed is set while the node has no contact with a serving shard, so that KnownMapVersion may be outdated.
+	IsMapUnconfirmed bool
+	Storage          StorageUsage
 	// Disk is nil until the data directory's file system has been measured.
 	Disk *DiskSpace
 }

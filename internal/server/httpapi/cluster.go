@@ -114,7 +114,7 @@ func computeSubsetOffset(nodeIndex, shardCount int, clientIndex uint32) int {
 func (server *Server) handleVouch(exchange *Exchange) {
 	shard, found := server.backend.GetCluster().FindShard(exchange.parameter)
 	if !found {
-		server.rejectInvalid(exchange, unlistedError{fmt.Errorf("shard=%q is not in the cluster: expected SITE/INDEX", exchange.parameter)})
+		server.rejectInvalid(exchange, fmt.Errorf("shard=%q %w", exchange.parameter, errUnlistedVouchShard))
 		return
 	}
 	if err := server.backend.Vouch(shard); err != nil {

@@ -11,17 +11,24 @@ import (
 // unlistedError is a refusal that a newer configuration may contradict.
 type unlistedError struct{ error }
 
+// errUnlistedVouchShard needs no confirmed map: a vouch is for one node, on which no shard may serve.
+var errUnlistedVouchShard = unlistedError{errors.New("is not in the cluster: expected SITE/INDEX")}
+
 // rejectUnavailable responds with 503, which sends a client to another node.
 func (server *Server) rejectUnavailable(exchange *Exchange, err error) {
 	server.Reject(exchange, refusals[protocol.CodeHomeUnreachable].problem, err.Error())
 }
 
-// rejectInvalid responds with 400, unless err has an unlistedError and the node's configuration is outdated.
+// rejectInvalid responds with 400, unless err has an unlistedError and the node's configuration may be outdated.
 func (server *Server) rejectInvalid(exchange *Exchange, err error) {
 	if errors.As(err, new(unlistedError)) {
 		status := server.backend.GetStatus()
 		if status.KnownMapVersion > status.ConfiguredMapVersion {
 			server.rejectUnavailable(exchange, fmt.Errorf("%w, but %w", err, clusterstatus.ErrOutdatedConfiguration))
+			return
+		}
+		if status.IsMapUnconfirmed && !errors.Is(err, errUnlistedVouchShard) {
+			server.rejectUnavailable(exchange, fmt.Errorf("%w, but no serving shard has confirmed this node's configuration", err))
 			return
 		}
 	}

@@ -31,6 +31,14 @@ func TestOutdatedNodeGivesNoFinalResponseFromItsConfiguration(t *testing.T) {
 	fixture.sendCall("PUT /v1/pools/show", `{"limit":5,"site_weights":{"fra":-1}}`).assertContains(t, 400, "site_weights.fra")
 }
 
+func TestNodeWithoutContactRefusesNoUnlistedSite(t *testing.T) {
+	fixture := startFixture(t, respondWithSuccess)
+	fixture.server.backend.(*apitest.Backend).IsMapUnconfirmed.Store(true)
+	fixture.sendCall("GET /v1/events?site=lhr", "").assertContains(t, 503, "no serving shard has confirmed")
+	fixture.sendCall("PUT /v1/pools/show", `{"limit":5,"site_weights":{"lhr":1}}`).assertContains(t, 503, "no serving shard has confirmed")
+	fixture.sendCall("POST /v1/shards/lhr%2F0/vouch", "").assertContains(t, 400, "is not in the cluster")
+}
+
 func TestSiteWeightsWaitUntilAnAddedSiteServes(t *testing.T) {
 	backend := &apitest.Backend{Cluster: apitest.NewCluster(2, "fra", "lhr"), Respond: respondWithSuccess}
 	backend.Cluster.Sites[1].MapVersion = 1

@@ -33,6 +33,7 @@ type Backend struct {
 	StallNotices chan topology.NodeID
 	// ServingMapVersion can exceed the version of Cluster.
 	ServingMapVersion atomic.Uint32
+	IsMapUnconfirmed  atomic.Bool
 	// LowSpaceShards are reported as having too little disk space.
 	LowSpaceShards []topology.ShardID
 }
@@ -222,7 +223,7 @@ func (backend *Backend) GetStatus() protocol.NodeStatus {
 		Disk:     &protocol.DiskSpace{SizeBytes: 100, AvailableBytes: 50},
 	}
 	status.ServingMapVersion, status.ConfiguredMapVersion = backend.ServingMapVersion.Load(), backend.Cluster.GetMapVersion()
-	status.KnownMapVersion = status.ServingMapVersion
+	status.KnownMapVersion, status.IsMapUnconfirmed = status.ServingMapVersion, backend.IsMapUnconfirmed.Load()
 	for _, shard := range backend.Cluster.ListShards() {
 		status.Shards = append(status.Shards, protocol.ShardStatus{Shard: shard, Leader: shard.GetPreferredNode(), Term: 1, IsSpaceLow: slices.Contains(backend.LowSpaceShards, shard)})
 	}

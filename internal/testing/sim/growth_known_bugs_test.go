@@ -3,31 +3,10 @@ package sim
 import (
 	"errors"
 	"testing"
-	"time"
 
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/disaster"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 )
-
-// See journal/bug-outdated-node-final-responses.md.
-func TestKnownBugRestartedOutdatedNodeRefusesARemotelyDurableRepeat(t *testing.T) {
-	expectScenarioFailure(t, "expected a retryable code", []int{3}, func(scenario *scenario) {
-		const spare topology.NodeID = 3
-		scenario.AddSpare(0)
-		oldCluster := scenario.cluster
-		scenario.AddSite(3)
-		scenario.finishGrowth()
-		request := makeRemote(makeGrant(scenario.MakeID(0), 1))
-		scenario.expectCode(protocol.CodeOK, 0, request)
-		scenario.Partition([]topology.NodeID{spare})
-		scenario.restartNodesWith([]topology.NodeID{spare}, oldCluster)
-		scenario.RunFor(2 * time.Second)
-		repeat := scenario.submitOnce(spare, request)
-		scenario.require(repeat.Response.Code != protocol.CodeSingleSite, "the repeat of a granted id=%q got CodeSingleSite, expected a retryable code", request.ID)
-	})
-}
 
 // See journal/bug-uncreated-shard-blocks-settlement.md.
 func TestKnownBugUncreatedShardBlocksASettlementWithoutASurvivingRegistrar(t *testing.T) {
