@@ -44,7 +44,8 @@ type NodeStatus struct {
 	// MinClusterVersion and MaxClusterVersion are the range that the build supports, or 0 if the node is unreachable.
 	MinClusterVersion int `json:"min_cluster_version,omitzero"`
 	MaxClusterVersion int `json:"max_cluster_version,omitzero"`
-	// DrainUnknownAt lists, for a drained node, the other responding nodes whose configuration lacks the drain.
+	// DrainUnknownAt lists, for a drained node, the other nodes whose configuration lacks the drain, and the undrained
+	// ones of its site that are unreachable or too old to report it.
 	DrainUnknownAt []string `json:"drain_unknown_at,omitempty"`
 }
 

@@ -1139,7 +1139,7 @@ components:
               version: {type: string, description: Empty if the node is unreachable.}
               min_cluster_version: {type: integer, description: The lowest that the build supports.}
               max_cluster_version: {type: integer, description: The highest that the build supports.}
-              drain_unknown_at: {type: array, items: {type: string}, description: The other responding nodes whose configuration lacks this node's drain.}
+              drain_unknown_at: {type: array, items: {type: string}, description: "The other nodes whose configuration lacks this node's drain, and the undrained ones of its site that are unreachable or too old to report it."}
         shards:
           type: array
           items:

@@ -8,6 +8,14 @@
 
 **Fix.** Each node reports the drains of its file, the status lists the others in `drain_unknown_at`, and `node remove` waits until that is empty.
 
-**Cost.** One optional field in the status. A node of an earlier build, or an unreachable one, is not checked.
+**Cost.** One optional field in the status.
 
 **Test.** `TestStatusNamesTheNodesThatLackADrain`, `TestRemovalWaitsUntilEveryNodeKnowsOfTheDrain`.
+
+## Nodes that report nothing
+
+The first fix skipped a node that was unreachable or ran an earlier build, as a model that reviewed it found. Such a node now counts as lacking the drain, if it is undrained and in the same site, since only those choose the site's voters.
+
+**Cost.** A removal waits until each dead node of the site is started or drained, and until the site is upgraded.
+
+**Test.** `TestStatusNamesUnreachableAndOlderNodesThatMayLackADrain`.

@@ -41,14 +41,15 @@ func checkNodesAreListed(cluster *topology.Cluster, reports Reports) error {
 	return CheckMapVersion(cluster, 0, reports)
 }
 
-// listNodesWithoutDrain returns the other responding nodes whose configuration does not mark drained as drained.
-func (survey *survey) listNodesWithoutDrain(drained topology.NodeID) (nodes []topology.NodeID) {
-	for node, report := range survey.reports {
-		if node != drained && report.Map != nil && !slices.Contains(report.Map.DrainedNodes, drained) {
-			nodes = append(nodes, node)
+// listNodesWithoutDrain returns the other nodes whose configuration may not mark drained as drained.
+func (survey *survey) listNodesWithoutDrain(drained topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(survey.cluster.ListNodes(), func(id topology.NodeID) bool {
+		if report := survey.reports[id]; report != nil && report.Map != nil {
+			return id == drained || slices.Contains(report.Map.DrainedNodes, drained)
 		}
-	}
-	return nodes
+		// An unreachable node or an earlier build may lack it. Only one that can lead a shard of the site chooses its voters.
+		return survey.cluster.GetNode(id).Drained || id == drained || id.GetSiteIndex() != drained.GetSiteIndex()
+	})
 }
 
 // isUnregistered reports whether a shard is known never to have served, because a shard that serves has not committed its

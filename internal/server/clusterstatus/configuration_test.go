@@ -32,9 +32,24 @@ func TestStatusNamesTheNodesThatLackADrain(t *testing.T) {
 	cluster := apitest.NewCluster(4, "fra")
 	reports := makeHealthyReports(cluster)
 	reports[0].Map, reports[1].Map, reports[3].Map = &protocol.MapReport{DrainedNodes: []topology.NodeID{1}}, &protocol.MapReport{}, &protocol.MapReport{}
+	reports[2].Map = reports[0].Map
 	status := Summarize(cluster, &api.Cluster{Nodes: []api.Node{{Name: "fra-1", Drained: true}}}, reports)
 	if names := status.Nodes[0].DrainUnknownAt; !slices.Equal(names, []string{"fra-3"}) {
 		t.Errorf("drain_unknown_at=%q, expected fra-3", names)
+	}
+}
+
+// The report of an earlier build has no Map.
+func TestStatusNamesUnreachableAndOlderNodesThatMayLackADrain(t *testing.T) {
+	cluster := apitest.NewCluster(5, "fra", "iad")
+	reports := makeHealthyReports(cluster)
+	reports[0].Map, cluster.GetNode(4).Drained = &protocol.MapReport{DrainedNodes: []topology.NodeID{1}}, true
+	for _, id := range []topology.NodeID{3, 4, topology.MakeNodeID(1, 0)} {
+		delete(reports, id)
+	}
+	status := Summarize(cluster, &api.Cluster{Nodes: []api.Node{{Name: "fra-1", Drained: true}}}, reports)
+	if names, expected := status.Nodes[0].DrainUnknownAt, []string{"fra-2", "fra-3"}; !slices.Equal(names, expected) {
+		t.Errorf("drain_unknown_at=%q, expected %q", names, expected)
 	}
 }
 
