@@ -29,8 +29,12 @@ failed only after the other rows had been created. For the last, the list gained
 
 Under `name,limit,notes`, the row `a,1,500` has the right number of cells, and got a limit of 1. A shifted limit, or a part of it, is then a number in an ignored column.
 
-**Fix.** Such a number is an error, unless `--ignore-column` names its column. Three digits directly after a limit and a comma are an error even then.
+**First fix, narrowed.** Every number in an unknown column was an error, and `a,100,120` one even with `--ignore-column`. A second model found that this refused each file with prices, which the release accepts and which nobody reads in two ways.
 
-**Cost.** A file with prices needs the option. With it, `club,Main Street 1, 10115,500` under `name,venue,limit,notes` is read as written: it is also a valid file for 10,115 seats.
+**Fix.** The other rows decide. Numbers are an error if at most half of the rows have one in that column, or if each could be the limit's last three digits. `--ignore-column` exempts a column.
 
-**Test.** `TestRowWithASurplusAndAMissingDelimiterIsRejected` failed before. The older tests of files with other columns now name them in `IgnoredColumns`.
+**Cost.** A sparse column of numbers needs the option.
+
+**Still open.** `a,1,500` among real prices is also a valid row for one seat at a price of 500, so no parser can tell.
+
+**Test.** `TestRowWithASurplusAndAMissingDelimiterIsRejected` failed before, and `TestVenuesAndPricesNeedNoOption` with the first fix. `TestKnownBugShiftIntoAColumnOfNumbersGetsAWrongLimit` shows the rest.

@@ -14,9 +14,12 @@ The pattern for a window allowed no space before a suffix, and the check of colu
 
 The pattern has every suffix that the parser accepts. A row without an opening is refused if it has any value in a column named like `window`, `schedule` or `on_sale`.
 
-A time in an unknown form under an unrelated name, such as `46447.4` under `Vorverkauf`, was still ignored, and no pattern has every form. A row without an opening is therefore refused if it has any value in an unknown column, unless `--ignore-column` names that.
+A time in an unknown form under an unrelated name, such as `46447.4` under `Vorverkauf`, was still ignored, and no pattern has every form. Refusing any value of an unknown column in a row without an opening ended that (`76a6fc23`), but also refused `name,limit,venue`, which the release accepts and which is not ambiguous.
+Such a row is now refused for a year beside another number, or for five digits, which covers dates in any language, serial numbers and timestamps. `--ignore-column` exempts a column.
 
-**Cost.** Such a file with a venue or a note needs the option.
+**Cost.** Such a file with postcodes or long numeric ids needs the option.
+
+**Still open:** a time without a year in an unknown form, such as `Freitag 10 Uhr`, reads like `Halle 10`. `TestKnownBugOpeningTimeWithoutAYearIsIgnored` shows it.
 
 ## Test
 

@@ -32,7 +32,7 @@ var (
 	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn, weightsColumn, windowsColumn, parentColumn}
 
 	numberLikePattern  = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
-	splitNumberPattern = regexp.MustCompile(`^\d{1,3},\d{3}(\.0+)?$`)
+	splitNumberPattern = regexp.MustCompile(`^\d{1,3},0\d\d$`)
 	timeLikePattern    = regexp.MustCompile(`(?i)\d:\d\d|\d[-/.]\d\d?[-/.]\d|\d ?[ap]m\b|\d[-. ]*` + monthPattern + `|\b` + monthPattern + `[-. ]+\d`)
 	zoneLikePattern    = regexp.MustCompile(`^(Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/|^(UTC|GMT|[ECMP]T|([A-Z]|A[CEKW]|NZ)[SD]T|[CEW]ES?T)\b|^[+-]\d\d?:\d\d$`)
 	zoneColumnPattern  = regexp.MustCompile(`^tz|timezone|^zone$|utc|gmt|offset`)
@@ -54,7 +54,7 @@ type tableReader struct {
 	header, columns []string
 	// title is the text above the header.
 	title string
-	// isColumnExempt has the columns that checkUnknownCells skips: those of Options.IgnoredColumns, and those that it has rejected.
+	// isColumnExempt has the columns of Options.IgnoredColumns.
 	isColumnExempt map[string]bool
 }
 
@@ -183,38 +183,24 @@ func (reader *tableReader) checkLayout(cells []string, rowText string) error {
 			return fmt.Errorf("value=%.80q is beyond the last named column: name its column, or put quotes around a value that contains %q", cells[index], reader.Comma)
 		}
 	}
-	if index := slices.Index(reader.columns, limitColumn); index+1 < len(cells) && isIgnored(reader.columns[index+1]) {
-		if joined := cells[index] + string(reader.Comma) + cells[index+1]; splitNumberPattern.MatchString(joined) && strings.Contains(rowText, joined) {
-			return fmt.Errorf("limit=%q spans two columns: write the limit without a comma, put quotes around the next value, or move that column", joined)
-		}
+	if joined := reader.joinLimitWithNextCell(cells, rowText); splitNumberPattern.MatchString(joined) {
+		return fmt.Errorf("limit=%q spans two columns: write the limit without a comma, or put quotes around the next value", joined)
 	}
 	return nil
 }
 
-func (reader *tableReader) lacksOpening(cells []string) bool {
-	return reader.getCell(cells, opensAtColumn)+reader.getCell(cells, windowsColumn) == ""
+// joinLimitWithNextCell returns "" unless the next cell is ignored, and only the delimiter separates them.
+func (reader *tableReader) joinLimitWithNextCell(cells []string, rowText string) string {
+	if index := reader.indexByColumn[limitColumn]; index+1 < len(cells) && isIgnored(reader.columns[index+1]) {
+		if joined := cells[index] + string(reader.Comma) + cells[index+1]; strings.Contains(rowText, joined) {
+			return joined
+		}
+	}
+	return ""
 }
 
-// checkUnknownCells rejects, once per column, a value that only the user can declare irrelevant. No pattern has every form
-// of a time, and a row with both a surplus and a missing delimiter has a valid layout.
-func (reader *tableReader) checkUnknownCells(cells []string) error {
-	var errs []error
-	for index, cell := range cells {
-		column, meaning := reader.columns[index], "the opening time of a pool that would sell at once"
-		switch {
-		case cell == "" || !isIgnored(column) || reader.isColumnExempt[column]:
-			continue
-		case reader.lacksOpening(cells):
-		case numberLikePattern.MatchString(cell):
-			meaning = "a limit that an unquoted delimiter has shifted"
-		default:
-			continue
-		}
-		reader.isColumnExempt[column] = true
-		errs = append(errs, fmt.Errorf("value=%.80q in the unknown column=%.80q may be %s: check the column in every row, and remove it or pass --ignore-column %.80[2]q",
-			cell, reader.header[index], meaning))
-	}
-	return errors.Join(errs...)
+func (reader *tableReader) lacksOpening(cells []string) bool {
+	return reader.getCell(cells, opensAtColumn)+reader.getCell(cells, windowsColumn) == ""
 }
 
 // checkIgnoredCells rejects what may be a misnamed opens_at or time_zone, since ignoring it would open the sale at another time.

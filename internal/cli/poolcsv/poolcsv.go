@@ -70,7 +70,7 @@ func ReadTable(source io.Reader, options Options) (Table, error) {
 	if err != nil {
 		return Table{}, err
 	}
-	return (&rowParser{reader, options, map[string]*time.Location{}}).readRows()
+	return (&rowParser{reader, options, map[string]*time.Location{}, make([]unknownColumn, len(reader.columns))}).readRows()
 }
 
 type rowParser struct {
@@ -78,6 +78,8 @@ type rowParser struct {
 	options Options
 	// locations caches LoadLocation, which reads a file.
 	locations map[string]*time.Location
+	// unknownColumns is indexed like the header.
+	unknownColumns []unknownColumn
 }
 
 func (parser *rowParser) readRows() (table Table, err error) {
@@ -107,14 +109,20 @@ func (parser *rowParser) readRows() (table Table, err error) {
 		if cmp.Or(cells...) == "" {
 			continue
 		}
-		row, err := parser.parseRow(cells, parser.text[startOffset:parser.InputOffset()])
+		rowText := parser.text[startOffset:parser.InputOffset()]
+		row, err := parser.parseRow(cells, rowText)
 		if row.Line, _ = parser.FieldPos(0); err == nil && lineByName[row.Name] != 0 {
 			err = fmt.Errorf("name=%q is also on line %d, apart from any spaces around it", row.Name, lineByName[row.Name])
 		}
 		if err != nil {
 			errs = append(errs, fmt.Errorf("line %d: %w", row.Line, err))
+		} else {
+			parser.recordUnknownCells(cells, rowText, row.Line)
 		}
 		table.Rows, lineByName[row.Name] = append(table.Rows, row), row.Line
+	}
+	if len(errs) == 0 {
+		errs = parser.checkUnknownColumns(len(table.Rows))
 	}
 	if len(errs) > 0 || len(table.Rows) == 0 {
 		return Table{}, cmp.Or(JoinErrors(errs), errors.New("the file has a header but no pools"))
@@ -136,10 +144,7 @@ func (parser *rowParser) parseRow(cells []string, rowText string) (row Row, err 
 	row.OpensAt, timeErr = parser.parseOpeningTime(parser.getCell(cells, opensAtColumn), parser.getCell(cells, timeZoneColumn))
 	row.SiteWeights, weightsErr = ParseSiteWeights("site_weights", parser.getCell(cells, weightsColumn))
 	windowsErr := parser.addWindows(&row, cells)
-	if err := cmp.Or(parser.checkIgnoredCells(cells), checkName(row.Name), limitErr, timeErr, weightsErr, windowsErr); err != nil {
-		return row, err
-	}
-	return row, parser.checkUnknownCells(cells)
+	return row, cmp.Or(parser.checkIgnoredCells(cells), checkName(row.Name), limitErr, timeErr, weightsErr, windowsErr)
 }
 
 func (parser *rowParser) parseOpeningTime(text, zoneName string) (opensAt time.Time, err error) {

@@ -34,7 +34,7 @@ func makeOptions(t testing.TB, dateOrder string) Options {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Options{Location: location, DateOrder: dateOrder, IgnoredColumns: []string{""}}
+	return Options{Location: location, DateOrder: dateOrder}
 }
 
 func hasSameValues(left, right Row) bool {
@@ -170,14 +170,14 @@ func TestDamagedLayoutIsReadExactlyOrRejected(t *testing.T) {
 		for _, cells := range records {
 			content.WriteString(strings.Join(cells, ",") + "\n")
 		}
-		if table, err := ReadTable(strings.NewReader(content.String()), Options{IgnoredColumns: []string{"venue", "notes"}}); err == nil && !slices.EqualFunc(table.Rows, expected, hasSameValues) {
+		if table, err := ReadTable(strings.NewReader(content.String()), Options{}); err == nil && !slices.EqualFunc(table.Rows, expected, hasSameValues) {
 			t.Fatalf("content=%q: got rows=%v, expected an error or %v", content.String(), table.Rows, expected)
 		}
 	}
 }
 
 func TestWarnings(t *testing.T) {
-	table, err := ReadTable(strings.NewReader("name,limit,opens_at,venue\nKo\u0308ln,1,2027-03-01 10:00Z,Arena"), Options{})
+	table, err := ReadTable(strings.NewReader("name,limit,venue\nKo\u0308ln,1,Arena"), Options{})
 	if warnings := strings.Join(table.Warnings, " "); err != nil || !strings.Contains(warnings, `"venue"`) || !strings.Contains(warnings, "NFC") {
 		t.Errorf("got warnings=%q and err=%v", warnings, err)
 	}
