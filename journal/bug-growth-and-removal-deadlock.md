@@ -12,3 +12,6 @@ serving shard has committed its version, and such a shard blocks only the remova
 **Cost.** One optional field in the status. A dead first voter of an uncreated shard still needs `node replace`.
 
 **Test.** `TestDeadDrainedNodeDelaysNoGrowth`, `TestUnregisteredShardBlocksOnlyTheRemovalOfItsVoters`, `TestShardIsUnregisteredOnlyIfAServingLeaderLacksItsVersion`.
+
+**Why a first voter is not skipped.** A creation by two of three voters would leave the third with an empty disk that is not a lost one. One lost disk could then stop the shard, as the variant
+`first_election_by_majority` of the model `creation` shows. Choosing another first voter would change the map's hash, which registrars may have committed. The creation therefore waits for a machine. Neither change was built.
