@@ -221,8 +221,9 @@ func (allocator *Allocator) advanceLivePool(pool *pool) time.Duration {
 	now, wakeAt := allocator.now.Monotonic, min(allocator.releaser.advanceDecrements(pool), allocator.releaser.repeatDetachedHandoffs(pool))
 	allocator.releaser.reserveWaiters(pool)
 	unitNeed, proofNeed, waiterWakeAt := allocator.decider.resolveWaiters(pool)
-	return min(wakeAt, waiterWakeAt, pool.rights.Advance(now, unitNeed, pool.proof.GetRebalancingHints(now)),
-		allocator.lifecycle.advanceCreation(pool), allocator.sales.advanceSale(pool), allocator.raiser.advanceDecreasePoll(pool),
+	wakeAt = min(wakeAt, waiterWakeAt, pool.rights.Advance(now, unitNeed, pool.proof.GetRebalancingHints(now)))
+	allocator.pools.placeAncestors(pool)
+	return min(wakeAt, allocator.lifecycle.advanceCreation(pool), allocator.sales.advanceSale(pool), allocator.raiser.advanceDecreasePoll(pool),
 		allocator.releaser.requestOverdraft(pool), allocator.pools.advanceProof(pool, proofNeed))
 }
 

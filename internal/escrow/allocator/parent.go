@@ -46,3 +46,12 @@ func (calls *callTable) restartSales(pool *pool) {
 	}
 	pool.dropCompletedWaiters()
 }
+
+// placeAncestors passes a new placement call on, since a cut-off site needs the units of every ancestor too.
+func (pools *poolTable) placeAncestors(pool *pool) {
+	if pool.rights.TakeNewCall() {
+		for _, ancestor := range pool.rights.Account.GetAncestors() {
+			pools.touchPool(ancestor).rights.FollowDescendant(pools.now.Monotonic, &pool.rights)
+		}
+	}
+}

@@ -31,6 +31,8 @@ type placement struct {
 	sale           *protocol.Sale
 	placedAtMillis int64
 	siteWeights    []int64
+	// hasNewCall is set until TakeNewCall.
+	hasNewCall bool
 
 	// demand is the whole site's at a broker.
 	demand rate.History
@@ -55,6 +57,8 @@ type roundState struct {
 	// remainingCallRounds need no demand. With awaitsAllSites, they begin once every site is reachable.
 	remainingCallRounds int
 	awaitsAllSites      bool
+	// hasEqualPrior makes those rounds disregard the current distribution, as a return to automatic placement requires.
+	hasEqualPrior bool
 	// targetUnits is the own site's latest target.
 	targetUnits int64
 }
@@ -100,19 +104,47 @@ func (pool *Pool) getRounds() *roundState {
 // followPlacementCall starts to apply a call that is new to this leader. An operator's weights also replace the equal
 // share that a drained site takes back.
 func (pool *Pool) followPlacementCall(now time.Duration) {
-	placement, isDue := &pool.placement, false
+	placement := &pool.placement
 	if sale := pool.Account.GetSale(); sale != placement.sale {
 		call := sale.GetPlacement()
-		isDue = call.TimeMillis != placement.placedAtMillis || !slices.Equal(call.SiteWeights, placement.siteWeights)
+		isNew := call.TimeMillis != placement.placedAtMillis || !slices.Equal(call.SiteWeights, placement.siteWeights)
 		placement.sale, placement.placedAtMillis, placement.siteWeights = sale, call.TimeMillis, call.SiteWeights
-	}
-	if now >= pool.restoreAt && len(placement.siteWeights) > 0 {
-		isDue, pool.restoreAt = true, deadline.Never
+		if isNew {
+			placement.hasNewCall = true
+			pool.startCallRounds(now, len(call.SiteWeights) == 0)
+		}
 	}
 	switch {
-	case !isDue || pool.Account.IsDeleted():
+	case now < pool.restoreAt:
+	case len(placement.siteWeights) > 0:
+		pool.restoreAt = deadline.Never
+		pool.startCallRounds(now, false)
+	case len(pool.Account.ListPlacedDescendants()) > 0:
+		pool.startCallRounds(now, false)
+	}
+}
+
+// TakeNewCall reports once that a placement call is new to this leader. The pool's ancestors must then get FollowDescendant.
+func (pool *Pool) TakeNewCall() bool {
+	hasNewCall := pool.placement.hasNewCall
+	pool.placement.hasNewCall = false
+	return hasNewCall
+}
+
+// FollowDescendant starts to apply a descendant's new placement call, unless the pool has weights of its own.
+func (pool *Pool) FollowDescendant(now time.Duration, descendant *Pool) {
+	if pool.Account != nil && len(pool.Account.GetSale().GetPlacement().SiteWeights) == 0 {
+		pool.startCallRounds(now, len(descendant.placement.siteWeights) == 0)
+	}
+}
+
+// startCallRounds starts the rounds that need no demand. A member only reports its units for them.
+func (pool *Pool) startCallRounds(now time.Duration, hasEqualPrior bool) {
+	switch placement := &pool.placement; {
+	case pool.Account.IsDeleted():
 	case pool.IsPrimary():
 		rounds := pool.getRounds()
+		rounds.hasEqualPrior = hasEqualPrior || rounds.hasEqualPrior && rounds.remainingCallRounds > 0
 		rounds.remainingCallRounds, rounds.awaitsAllSites, rounds.timeoutAt = maxCallRounds, false, deadline.Never
 		placement.nextRoundAt = retry.Align(now + roundInterval) // The call is still on its way to other shards.
 		if getSiteWeight(placement.siteWeights, pool.tree.GetSiteIndex()) == 0 {
@@ -220,7 +252,8 @@ func (pool *Pool) finishRound(now time.Duration) {
 		shares.setTargetsByWeight(placement.siteWeights)
 	} else {
 		shares.addOlderDemand()
-		shares.setTargetsByDemand(followsCall)
+		shares.setPlacedUnits(pool.Account.GetKnownLimit(), pool.Account.ListPlacedDescendants())
+		shares.setTargetsByDemand(followsCall && rounds.hasEqualPrior)
 	}
 	rounds.countCallRound(shares)
 	// A donor that owes over a third of its units may have to recall some from its members, which takes another round.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/rate"
 )
 
@@ -29,6 +30,8 @@ type siteShare struct {
 	freeUnits, demandUnits, targetUnits float64
 	// olderDemandUnits is what demandUnits has lost by its decay.
 	olderDemandUnits float64
+	// placedUnits is the part of targetUnits that the weights of the pool's descendants determine.
+	placedUnits float64
 }
 
 func makeSiteShare(now time.Duration, siteIndex int, freeUnits int64, demand *rate.History) siteShare {
@@ -46,21 +49,42 @@ func (shares siteShares) sumFreeUnits() (units float64) {
 	return units
 }
 
-// divideUnits sets the targets in proportion to getWeight. If every weight is 0, no unit moves.
+// divideUnits sets the targets to placedUnits, plus the remaining units in proportion to getWeight. If every weight is 0, no unit moves.
 func (shares siteShares) divideUnits(getWeight func(siteShare) float64) {
 	totalUnits, totalWeight := shares.sumFreeUnits(), 0.0
 	for _, share := range shares {
-		totalWeight += getWeight(share)
+		totalUnits, totalWeight = totalUnits-share.placedUnits, totalWeight+getWeight(share)
 	}
 	for index, share := range shares {
 		if shares[index].targetUnits = share.freeUnits; totalWeight > 0 {
-			shares[index].targetUnits = totalUnits * getWeight(share) / totalWeight
+			shares[index].targetUnits = share.placedUnits + totalUnits*getWeight(share)/totalWeight
 		}
 	}
 }
 
 func (shares siteShares) setTargetsByWeight(weights []int64) {
 	shares.divideUnits(func(share siteShare) float64 { return float64(getSiteWeight(weights, share.siteIndex)) })
+}
+
+// setPlacedUnits divides by the descendants' weights the free units that exceed the rest of the pool's limit. A shard does not
+// know which descendants have sold, and no more than that rest can be needed by those that follow demand.
+func (shares siteShares) setPlacedUnits(limit int64, descendants []*ledger.Pool) {
+	var placedLimit float64
+	for _, descendant := range descendants {
+		weights, totalWeight := descendant.GetSale().GetPlacement().SiteWeights, 0.0
+		for _, weight := range weights {
+			totalWeight += float64(weight)
+		}
+		units := float64(max(0, descendant.GetKnownLimit()))
+		placedLimit += units
+		for index, share := range shares {
+			shares[index].placedUnits += units * float64(getSiteWeight(weights, share.siteIndex)) / max(1, totalWeight)
+		}
+	}
+	placedFreeUnits := max(0, shares.sumFreeUnits()-max(0, float64(limit)-placedLimit))
+	for index := range shares {
+		shares[index].placedUnits *= min(1, placedFreeUnits/max(1, placedLimit))
+	}
 }
 
 // addOlderDemand fills the sample of a slow sale up to minSampleUnits. Its recent demand alone would count as noise.
@@ -88,7 +112,7 @@ func (shares siteShares) setTargetsByDemand(hasEqualPrior bool) {
 		if share.siteIndex == shares[0].siteIndex {
 			deviation = -deviation
 		}
-		return max(0, share.demandUnits+deviation) + priorFraction*share.freeUnits
+		return max(0, share.demandUnits+deviation) + priorFraction*max(0, share.freeUnits-share.placedUnits)
 	})
 	// The sites above the reserve pay for those below it, in proportion to their excess.
 	reserve, excess := reserveFraction*equalShare, 0.0

@@ -20,6 +20,8 @@ const (
 	linkIndex
 	// unfinishedIndex ranks by pool the pool rows and links that a leader must act on without a request.
 	unfinishedIndex
+	// placedChildIndex ranks by hashAncestors the sale rows that have a parent and weights.
+	placedChildIndex
 )
 
 // RankRow is the rowtable.RankFunc of a Store's rows.
@@ -47,7 +49,11 @@ func RankRow(key, value string) rowtable.Rank {
 		}
 	case strings.HasPrefix(key, saleRowPrefix):
 		if row, err := decodeSaleRow(value); err == nil {
-			return rankPoolRow(key, 0, row.isAnnouncing)
+			rank := rankPoolRow(key, 0, row.isAnnouncing)
+			if len(row.sale.Ancestors) > 0 && len(row.sale.GetPlacement().SiteWeights) > 0 { // unfinishedIndex accepts any order.
+				rank.Value, rank.Indexes = hashAncestors(row.sale.Ancestors), rank.Indexes|1<<placedChildIndex
+			}
+			return rank
 		}
 	case strings.HasPrefix(key, linkRowPrefix) && len(key) >= len(linkRowPrefix)+peerKeySize:
 		if row, err := decodeLinkRow(value); err == nil {
@@ -66,6 +72,14 @@ func rankPoolRow(key string, indexes rowtable.IndexSet, isUnfinished bool) rowta
 
 // hashPoolName groups the rows of a pool in an index. Two pools can have the same rank.
 func hashPoolName(name string) int64 { return int64(xxhash.Sum64String(name)) }
+
+// parentHashMask selects the bits of hashAncestors that depend on the parent. The others depend on the last ancestor.
+const parentHashMask = 1<<32 - 1
+
+// hashAncestors makes the descendants of any pool adjacent in an index, since there are only three levels.
+func hashAncestors(ancestors []string) int64 {
+	return hashPoolName(ancestors[len(ancestors)-1])&^parentHashMask | hashPoolName(ancestors[0])&parentHashMask
+}
 
 // getPoolName takes the key of a pool row, a sale row or a link.
 func getPoolName(key string) string {

@@ -18,6 +18,25 @@ func (pool *Pool) HasParent() bool { return len(pool.GetAncestors()) > 0 }
 // GetAncestors is empty for a pool of which the shard has no part.
 func (ledger *Ledger) GetAncestors(name string) []string { return ledger.GetPool(name).GetAncestors() }
 
+// ListPlacedDescendants returns the descendants with committed weights, except those under another such descendant.
+// Every shard has them, because a placement call reaches all.
+func (pool *Pool) ListPlacedDescendants() (descendants []*Pool) {
+	minRank := hashAncestors(append([]string{pool.Name}, pool.GetAncestors()...))
+	maxRank := minRank
+	if !pool.HasParent() {
+		minRank, maxRank = minRank&^parentHashMask, maxRank|parentHashMask
+	}
+	isPlaced := func(name string) bool { return len(pool.ledger.GetPool(name).GetSale().GetPlacement().SiteWeights) > 0 }
+	for key := range pool.ledger.rows.GetIndex(placedChildIndex).RangeKeysBetween(minRank, maxRank) {
+		candidate := pool.ledger.GetPool(getPoolName(key))
+		level := slices.Index(candidate.GetAncestors(), pool.Name)
+		if level >= 0 && !candidate.IsDeleted() && isPlaced(candidate.Name) && !slices.ContainsFunc(candidate.GetAncestors()[:level], isPlaced) {
+			descendants = append(descendants, candidate)
+		}
+	}
+	return descendants
+}
+
 func getChildRowKey(parent, child string) string { return childRowPrefix + parent + "\x00" + child }
 
 // RegisterChild precedes the creation of child, at the origin of parent. It does not undo RejectChild.

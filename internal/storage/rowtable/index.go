@@ -64,8 +64,11 @@ func (index Index) PopFirst() (entry Entry, found bool) {
 }
 
 // RangeKeys yields the keys that have the given rank, in order. The index must not change meanwhile.
-func (index Index) RangeKeys(rank int64) iter.Seq[string] {
+func (index Index) RangeKeys(rank int64) iter.Seq[string] { return index.RangeKeysBetween(rank, rank) }
+
+// RangeKeysBetween is RangeKeys for the ranks from minRank to maxRank, inclusive.
+func (index Index) RangeKeysBetween(minRank, maxRank int64) iter.Seq[string] {
 	return func(yield func(key string) bool) {
-		index.entries.Ascend(makeEntry(Entry{Rank: rank}), func(entry storedEntry) bool { return entry.Rank == rank && yield(entry.Key) })
+		index.entries.Ascend(makeEntry(Entry{Rank: minRank}), func(entry storedEntry) bool { return entry.Rank <= maxRank && yield(entry.Key) })
 	}
 }

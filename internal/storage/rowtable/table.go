@@ -8,7 +8,7 @@ import (
 )
 
 // MaxIndexCount is the number of secondary indexes of a Table.
-const MaxIndexCount = 4
+const MaxIndexCount = 5
 
 // IndexSet has the bit 1<<id for each of its indexes.
 type IndexSet uint8

@@ -94,19 +94,108 @@ func TestSitesRegainUnitsAfterOneLargeRequest(t *testing.T) {
 	}
 }
 
+func (scenario *scenario) placeChild(child, id string, siteWeights ...int64) {
+	scenario.expectCode(protocol.CodeOK, 0, makePlacement(child, id, scenario.cluster.GetBroker(child, 0), siteWeights...))
+	scenario.RunFor(placementTimeout)
+}
+
+// expectGrantInCut cuts a site off, and requests quantity units of pool there.
+func (scenario *scenario) expectGrantInCut(siteIndex int, pool string, quantity int64) {
+	scenario.t.Helper()
+	scenario.Partition(scenario.ListSiteNodes(siteIndex))
+	scenario.RunFor(placementTimeout)
+	call := scenario.submitAtHome(makePoolGrant(scenario.MakeID(siteIndex), pool, quantity), nil)
+	scenario.WaitForResponses(call)
+	scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected a grant", call)
+}
+
+func TestCutOffSiteSellsItsPlacedChild(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}}, 6000)
+		scenario.expectCode(protocol.CodeOK, 0, makeChild("section", showPool, 6000))
+		scenario.placeChild("section", "placement", 9, 1)
+		scenario.expectNoMessagesWhileIdle()
+		scenario.expectGrantInCut(0, "section", 5000)
+		scenario.finish()
+	})
+}
+
+func TestAncestorsFollowThePlacementOfTheirDescendants(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
+	scenario.expectCode(protocol.CodeOK, 0, makeChild("tier", showPool, 6000))
+	for _, row := range []string{"front", "back"} {
+		request := makeChild(row, "tier", 3000)
+		request.Query.Ancestors = append(request.Query.Ancestors, showPool)
+		scenario.expectCode(protocol.CodeOK, 0, request)
+	}
+	scenario.placeChild("front", "first", 1)
+	scenario.placeChild("back", "first", 0, 1)
+	scenario.expectSitePercents(48, 48, 3)
+	scenario.placeChild("tier", "first", 0, 0, 1)
+	scenario.expectSitePercents(3, 3, 93)
+	scenario.placeChild("tier", "second")
+	scenario.expectSitePercents(48, 48, 3)
+	scenario.expectGrantInCut(1, "back", 2700)
+	scenario.Heal()
+	scenario.finish()
+}
+
+func TestParentReturnsToEqualSharesWithItsChild(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
+	scenario.expectCode(protocol.CodeOK, 0, makeChild("section", showPool, 6000))
+	scenario.placeChild("section", "first", 1)
+	scenario.expectSitePercents(93, 3, 3)
+	scenario.placeChild("section", "second")
+	scenario.expectSitePercents(33, 33, 33)
+	scenario.expectCode(protocol.CodeOK, 0, scenario.makeSitePlacement("own", 0, 0, 1))
+	scenario.placeChild("section", "third", 1)
+	scenario.expectSitePercents(0, 100, 0)
+	scenario.finish()
+}
+
+func TestParentRegainsThePlacementOfItsChildAfterALargeRequest(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
+	scenario.expectCode(protocol.CodeOK, 0, makeChild("section", showPool, 6000))
+	scenario.placeChild("section", "placement", 1)
+	grant := scenario.expectCode(protocol.CodeOK, 1, makePoolGrant(scenario.MakeID(1), "section", 5000))
+	scenario.expectCode(protocol.CodeOK, 1, makeRelease(grant.Request.ID, "", 0))
+	scenario.RunFor(2 * placementTimeout)
+	scenario.expectGrantInCut(0, "section", 5000)
+	scenario.finish()
+}
+
+// startSaleBesidePlacedChild places half of the pool in site 0 as "placed". Site 1 then sells about 400 units of "automatic".
+func startSaleBesidePlacedChild(t *testing.T) *scenario {
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
+	for _, child := range []string{"placed", "automatic"} {
+		scenario.expectCode(protocol.CodeOK, 0, makeChild(child, showPool, 3000))
+	}
+	scenario.placeChild("placed", "placement", 1)
+	scenario.runArrivals(50*time.Millisecond, 10*time.Second, func() *Call {
+		return scenario.SubmitUntilFinal(1, makePoolGrant(scenario.MakeID(1), "automatic", 2), nil)
+	})
+	return scenario
+}
+
+func TestParentServesAPlacedChildAndOneThatFollowsDemand(t *testing.T) {
+	t.Parallel()
+	scenario := startSaleBesidePlacedChild(t)
+	scenario.expectGrantInCut(0, "placed", 2500)
+	scenario.expectGrantInCut(1, "automatic", 2000)
+	scenario.finish()
+}
+
 // See journal/bug-parent-ignores-placement-of-children.md.
-func TestKnownBugCutOffSiteSellsItsPlacedChild(t *testing.T) {
+func TestKnownBugSalesOfASiblingLowerTheShareOfAPlacedChild(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "rights_unreachable", func(t *testing.T) {
-		const child = "section"
-		scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
-		scenario.expectCode(protocol.CodeOK, 0, makeChild(child, showPool, 6000))
-		scenario.expectCode(protocol.CodeOK, 0, makePlacement(child, "placement", scenario.cluster.GetBroker(child, 0), 9, 1))
-		scenario.RunFor(placementTimeout)
-		scenario.Partition(scenario.ListSiteNodes(0))
-		scenario.RunFor(placementTimeout)
-		call := scenario.submitAtHome(makePoolGrant(scenario.MakeID(0), child, 5000), nil)
-		scenario.WaitForResponses(call)
-		scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected a grant", call)
+		scenario := startSaleBesidePlacedChild(t)
+		scenario.runArrivals(10*time.Millisecond, 10*time.Second, func() *Call {
+			return scenario.SubmitUntilFinal(1, makePoolGrant(scenario.MakeID(1), "automatic", 2), nil)
+		})
+		scenario.expectGrantInCut(0, "placed", 2500)
 	})
 }
