@@ -14,14 +14,14 @@ import (
 const derivedWeightTotal = 1000
 
 // planAncestorWeights returns the weights that the ancestors of the rows with weights need, since a grant also takes their units.
-// An ancestor keeps any weights that were not derived from its children. unplacedNames are the ancestors that remain without weights
-// because one of their children follows demand, which weights would prevent.
-func planAncestorWeights(rows []poolcsv.Row, pools []client.Pool) (weightsByName map[string]map[string]int64, unplacedNames []string) {
+// An ancestor keeps any weights that were not derived from its children. It returns to automatic placement, by an empty map,
+// if a new child follows demand, which weights would prevent.
+func planAncestorWeights(rows []poolcsv.Row, pools []client.Pool) map[string]map[string]int64 {
 	current, planned := map[string]client.Pool{}, map[string]client.Pool{}
 	for _, pool := range pools {
 		current[pool.Name], planned[pool.Name] = pool, pool
 	}
-	hasRowWeights := map[string]bool{}
+	hasRowWeights, level := map[string]bool{}, map[string]bool{}
 	for _, row := range rows {
 		pool, exists := current[row.Name]
 		if !exists {
@@ -30,10 +30,12 @@ func planAncestorWeights(rows []poolcsv.Row, pools []client.Pool) (weightsByName
 		if len(row.SiteWeights) > 0 {
 			pool.SiteWeights, hasRowWeights[row.Name] = selectPositiveWeights(row.SiteWeights), true
 		}
-		planned[row.Name] = pool
+		if planned[row.Name] = pool; !exists || hasRowWeights[row.Name] {
+			level[row.Name] = true
+		}
 	}
 	currentChildren, plannedChildren := listChildNames(current), listChildNames(planned)
-	weightsByName, isUnplaced, level := map[string]map[string]int64{}, map[string]bool{}, hasRowWeights
+	weightsByName := map[string]map[string]int64{}
 	// A pool is visited once per depth of its descendants, and the last visit sees all of their weights.
 	for range protocol.MaxPoolLevels - 1 {
 		parents := map[string]bool{}
@@ -47,19 +49,15 @@ func planAncestorWeights(rows []poolcsv.Row, pools []client.Pool) (weightsByName
 			if hasRowWeights[name] || len(currentWeights) > 0 && !maps.Equal(currentWeights, sumChildShares(current, currentChildren[name])) {
 				continue
 			}
-			weights := sumChildShares(planned, plannedChildren[name])
-			if isUnplaced[name] = weights == nil && len(currentWeights) == 0; weights != nil {
-				pool.SiteWeights, weightsByName[name] = weights, weights
-				planned[name] = pool
-			}
+			pool.SiteWeights = sumChildShares(planned, plannedChildren[name])
+			planned[name], weightsByName[name] = pool, pool.SiteWeights
 		}
 		level = parents
 	}
 	maps.DeleteFunc(weightsByName, func(name string, weights map[string]int64) bool {
 		return maps.Equal(weights, current[name].SiteWeights)
 	})
-	maps.DeleteFunc(isUnplaced, func(_ string, isUnplaced bool) bool { return !isUnplaced })
-	return weightsByName, slices.Sorted(maps.Keys(isUnplaced))
+	return weightsByName
 }
 
 // listChildNames sorts each pool's children, so that their sum is rounded alike in every run.
@@ -71,7 +69,7 @@ func listChildNames(pools map[string]client.Pool) map[string][]string {
 	return childNames
 }
 
-// sumChildShares returns weights in proportion to each site's units of the named pools, or nil if one of them has no weights.
+// sumChildShares returns weights in proportion to each site's units of the named pools, or an empty map if one of them has no weights.
 func sumChildShares(pools map[string]client.Pool, names []string) map[string]int64 {
 	siteUnits, totalUnits := map[string]float64{}, 0.0
 	for _, name := range names {
@@ -80,7 +78,7 @@ func sumChildShares(pools map[string]client.Pool, names []string) map[string]int
 			totalWeight += weight
 		}
 		if totalWeight == 0 {
-			return nil
+			return map[string]int64{}
 		}
 		units := float64(max(1, pool.Limit))
 		for site, weight := range pool.SiteWeights {

@@ -23,15 +23,17 @@ func TestPlanAncestorWeights(t *testing.T) {
 		"children at two depths": {
 			[]poolcsv.Row{{Name: "venue", Parent: "tour", Limit: 400}, floor, upper, {Name: "stream", Parent: "tour", Limit: 400, SiteWeights: iad}},
 			[]client.Pool{{Name: "tour"}},
-			"map[tour:map[fra:375 iad:625] venue:map[fra:750 iad:250]] []",
+			"map[tour:map[fra:375 iad:625] venue:map[fra:750 iad:250]]",
 		},
-		"a child follows demand":        {[]poolcsv.Row{{Name: "venue", Parent: "tour"}, {Name: "tour"}, floor, {Name: "bar", Parent: "venue"}}, nil, "map[] [tour venue]"},
-		"no row has weights":            {[]poolcsv.Row{{Name: "floor", Parent: "venue"}}, makePools(nil), "map[] []"},
-		"the ancestor's row has some":   {[]poolcsv.Row{{Name: "venue", SiteWeights: iad}, floor}, nil, "map[] []"},
-		"an existing child counts":      {[]poolcsv.Row{upper}, makePools(nil), "map[venue:map[fra:750 iad:250]] []"},
-		"derived weights are updated":   {[]poolcsv.Row{upper}, makePools(map[string]int64{"fra": 1000}), "map[venue:map[fra:750 iad:250]] []"},
-		"a repeat makes no call":        {[]poolcsv.Row{floor}, makePools(map[string]int64{"fra": 1000}), "map[] []"},
-		"an operator's weights persist": {[]poolcsv.Row{upper}, makePools(map[string]int64{"gru": 1}), "map[] []"},
+		"a child follows demand":         {[]poolcsv.Row{{Name: "venue", Parent: "tour"}, {Name: "tour"}, floor, {Name: "bar", Parent: "venue"}}, nil, "map[]"},
+		"a new child follows demand":     {[]poolcsv.Row{{Name: "bar", Parent: "venue"}}, makePools(map[string]int64{"fra": 1000}), "map[venue:map[]]"},
+		"it keeps an operator's weights": {[]poolcsv.Row{{Name: "bar", Parent: "venue"}}, makePools(map[string]int64{"gru": 1}), "map[]"},
+		"no row has weights":             {[]poolcsv.Row{{Name: "floor", Parent: "venue"}}, makePools(nil), "map[]"},
+		"the ancestor's row has some":    {[]poolcsv.Row{{Name: "venue", SiteWeights: iad}, floor}, nil, "map[]"},
+		"an existing child counts":       {[]poolcsv.Row{upper}, makePools(nil), "map[venue:map[fra:750 iad:250]]"},
+		"derived weights are updated":    {[]poolcsv.Row{upper}, makePools(map[string]int64{"fra": 1000}), "map[venue:map[fra:750 iad:250]]"},
+		"a repeat makes no call":         {[]poolcsv.Row{floor}, makePools(map[string]int64{"fra": 1000}), "map[]"},
+		"an operator's weights persist":  {[]poolcsv.Row{upper}, makePools(map[string]int64{"gru": 1}), "map[]"},
 	} {
 		if actual := fmt.Sprint(planAncestorWeights(test.rows, test.pools)); actual != test.expected {
 			t.Errorf("%s: got %s, expected %s", name, actual, test.expected)
@@ -47,4 +49,6 @@ func TestImportPlacesTheParentOfPlacedPools(t *testing.T) {
 		runRemoteSteps(t, []remoteStep{{writeImportFile(t, content), 0, ""}})
 		waitForPoolStatus(t, "venue", fmt.Sprintf("%q:900", site))
 	}
+	runRemoteSteps(t, []remoteStep{{writeImportFile(t, "name,limit,parent\nbar,100,venue"), 0, ""}})
+	waitForPoolStatus(t, "venue", `"fra":4`) // The reserve of automatic placement is 45.
 }

@@ -92,13 +92,10 @@ func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows
 	if err != nil {
 		return fmt.Errorf("no pool was created:\n%w", err)
 	}
-	ancestorWeights, unplacedNames := planAncestorWeights(rows, pools)
+	ancestorWeights := planAncestorWeights(rows, pools)
 	for _, name := range slices.Sorted(maps.Keys(ancestorWeights)) {
-		remote.command.PrintErrf("pool=%q gets site_weights=%s from the pools under it\n", name, poolcsv.FormatSiteValues(ancestorWeights[name]))
+		remote.command.PrintErrf("pool=%q gets site_weights=%s from the pools under it\n", name, cmp.Or(poolcsv.FormatSiteValues(ancestorWeights[name]), "automatic"))
 		placements = append(placements, client.Placement{ID: rand.Text(), Pool: name, SiteWeights: ancestorWeights[name]})
-	}
-	for _, name := range unplacedNames {
-		remote.command.PrintErrf("warning: pool=%q has no site_weights, unlike some pools under it: a cut-off site sells only the units that it holds of both\n", name)
 	}
 	if importer.isDryRun {
 		if len(placements) > 0 {
