@@ -117,10 +117,25 @@ func (pool *Pool) followPlacementCall(now time.Duration) {
 	switch {
 	case now < pool.restoreAt:
 	case len(placement.siteWeights) > 0:
-		pool.restoreAt = deadline.Never
+		pool.endRestore()
 		pool.startCallRounds(now, false)
 	case len(pool.Account.ListPlacedDescendants()) > 0:
 		pool.startCallRounds(now, false)
+	}
+}
+
+// resumePlacement continues an earlier leader's restore and rounds, which no request may prompt before the next cut.
+func (pool *Pool) resumePlacement(now time.Duration) {
+	if pool.Account == nil || pool.Account.IsDeleted() {
+		return
+	}
+	row := pool.Account.GetRow()
+	if row.RestoreUnits > 0 && pool.restoreAt == deadline.Never {
+		pool.restoreAt = retry.Align(now + restoreDelay)
+	}
+	if row.HasCallRounds && (pool.placement.rounds == nil || pool.placement.rounds.remainingCallRounds == 0) {
+		pool.startCallRounds(now, false)
+		pool.Account.SetCallRounds(pool.IsPrimary()) // An added shard may have become the broker.
 	}
 }
 
@@ -146,6 +161,7 @@ func (pool *Pool) startCallRounds(now time.Duration, hasEqualPrior bool) {
 		rounds := pool.getRounds()
 		rounds.hasEqualPrior = hasEqualPrior || rounds.hasEqualPrior && rounds.remainingCallRounds > 0
 		rounds.remainingCallRounds, rounds.awaitsAllSites, rounds.timeoutAt = maxCallRounds, false, deadline.Never
+		pool.Account.SetCallRounds(true)
 		placement.nextRoundAt = retry.Align(now + roundInterval) // The call is still on its way to other shards.
 		if getSiteWeight(placement.siteWeights, pool.tree.GetSiteIndex()) == 0 {
 			rounds.targetUnits = 0 // No other site would request what a prefetch before the first round takes.
@@ -256,6 +272,7 @@ func (pool *Pool) finishRound(now time.Duration) {
 		shares.setTargetsByDemand(followsCall && rounds.hasEqualPrior)
 	}
 	rounds.countCallRound(shares)
+	pool.Account.SetCallRounds(rounds.remainingCallRounds > 0)
 	// A donor that owes over a third of its units may have to recall some from its members, which takes another round.
 	rounds.timeoutAt, rounds.dueFraction = deadline.Never, roundFraction
 	if slices.ContainsFunc(shares[1:], func(donor siteShare) bool { return float64(shares.getRequestedUnits(donor)) > donor.freeUnits/3 }) {

@@ -175,6 +175,13 @@ type PoolRow struct {
 	// RetiredUnits is this shard's part of the pool's quarantined units, and RetiredCount a term of its count. A settlement
 	// makes each sum to 0 over all shards: see spec/settlement.md.
 	RetiredUnits, RetiredCount int64
+
+	// The row of release 121a5fa5 ends here.
+
+	// These hints let a new leader resume a broker's placement: see spec/placement.md. RestoreUnits bounds what it takes back
+	// from each site after a donation. HasCallRounds is set until the rounds of a placement call have ended.
+	RestoreUnits  int64
+	HasCallRounds bool
 }
 
 // DeletionRow tracks what the deleted pools of a shard leave to be freed.

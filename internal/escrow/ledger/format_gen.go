@@ -1891,8 +1891,8 @@ func (z *PartialReturn) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Allocated)
@@ -1928,6 +1928,8 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.PurgeGeneration)
 	o = msgp.AppendInt64(o, z.RetiredUnits)
 	o = msgp.AppendInt64(o, z.RetiredCount)
+	o = msgp.AppendInt64(o, z.RestoreUnits)
+	o = msgp.AppendBool(o, z.HasCallRounds)
 	return
 }
 
@@ -2184,6 +2186,22 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RestoreUnits, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestoreUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasCallRounds, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasCallRounds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2202,7 +2220,7 @@ func (z *PoolRow) Msgsize() (s int) {
 	for za0002 := range z.IncludedDecreases {
 		s += z.IncludedDecreases[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

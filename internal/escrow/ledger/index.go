@@ -45,7 +45,8 @@ func RankRow(key, value string) rowtable.Rank {
 		}
 	case strings.HasPrefix(key, poolRowPrefix):
 		if row, err := decodePoolRow(value); err == nil {
-			return rankPoolRow(key, 0, row.IsLeased || row.IsDeleted && !row.isFinal() || row.NeedsOverdraft || row.needsUpgrade())
+			return rankPoolRow(key, 0, row.IsLeased || row.IsDeleted && !row.isFinal() || row.NeedsOverdraft || row.needsUpgrade() ||
+				!row.IsDeleted && (row.RestoreUnits > 0 || row.HasCallRounds))
 		}
 	case strings.HasPrefix(key, saleRowPrefix):
 		if row, err := decodeSaleRow(value); err == nil {

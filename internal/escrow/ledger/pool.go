@@ -116,6 +116,20 @@ func (pool *Pool) SaveOverdraftNeed() {
 	}
 }
 
+// SetRestoreUnits saves PoolRow.RestoreUnits if it differs.
+func (pool *Pool) SetRestoreUnits(units int64) {
+	if pool.row.RestoreUnits != units && !pool.row.IsDeleted {
+		pool.editRow().RestoreUnits = units
+	}
+}
+
+// SetCallRounds saves PoolRow.HasCallRounds if it differs.
+func (pool *Pool) SetCallRounds(hasCallRounds bool) {
+	if pool.row.HasCallRounds != hasCallRounds && !pool.row.IsDeleted {
+		pool.editRow().HasCallRounds = hasCallRounds
+	}
+}
+
 // addFree is the only guard that conservation needs at run time.
 func (pool *Pool) addFree(units int64) {
 	if pool.free+units < 0 {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 const donorSite = 1
@@ -31,12 +30,26 @@ func TestDonorRegainsUnitsAfterACutFollowsALargeRequest(t *testing.T) {
 	checkDonorRegainsUnits(t, func(scenario *scenario) { scenario.Partition(scenario.ListSiteNodes(donorSite)) })
 }
 
-// See journal/bug-large-request-drained-other-sites.md.
-func TestKnownBugDonorStaysDrainedAfterALeaderChangeFollowsALargeRequest(t *testing.T) {
+func TestDonorRegainsUnitsAfterALeaderChangeFollowsALargeRequest(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the donor is drained", func(t *testing.T) {
-		checkDonorRegainsUnits(t, func(scenario *scenario) {
-			scenario.Kill(scenario.GetLeader(scenario.cluster.GetBroker(showPool, donorSite)))
-		})
+	checkDonorRegainsUnits(t, func(scenario *scenario) {
+		scenario.Kill(scenario.GetLeader(scenario.cluster.GetBroker(showPool, donorSite)))
 	})
+}
+
+func TestPlacementResumesAfterEverySiteRestarts(t *testing.T) {
+	t.Parallel()
+	for pool, percents := range map[string][]int64{showPool: {0, 100, 0}, "section": {3, 93, 3}} {
+		scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
+		scenario.expectCode(protocol.CodeOK, 0, makeChild("section", showPool, 6000))
+		scenario.expectCode(protocol.CodeOK, 0, makePlacement(pool, "placement", scenario.cluster.GetBroker(pool, 0), 0, 1))
+		scenario.RunFor(100 * time.Millisecond)
+		for siteIndex := range scenario.cluster.Sites {
+			scenario.restartSiteWith(siteIndex, nil)
+		}
+		scenario.RunFor(placementTimeout)
+		scenario.expectNoMessagesWhileIdle()
+		scenario.expectSitePercents(percents...)
+		scenario.finish()
+	}
 }
