@@ -6,17 +6,23 @@
 
 **Cause.** A placement belongs to one pool, and a grant needs rights of every ancestor.
 
-**First attempt.** The import only warned, which fixed nothing. Placing the ancestors had been rejected because a later import could not tell those weights from an operator's.
-It can: an ancestor's weights count as derived while they equal what its children's current weights and limits give. Nothing is stored.
+**First attempt.** The import only warned, which fixed nothing.
 
-**Fix.** `pool import` gives an ancestor whose children all have weights the sum of their shares, and updates it with them.
+**Second attempt.** The import gave an ancestor the sum of its children's shares, and took weights for derived ones while they equalled that sum. That left out the API and `pool place`.
+Models also found that a parent kept outdated weights after an interrupted import, and after a later child without weights. The import no longer places ancestors.
 
-**Cost.** One placement call per ancestor. After an adjustment of a child, or a placement of one by hand, the ancestor's weights count as an operator's, and stay.
+**Fix.** A placement call already reaches every shard, so a parent's brokers know the weights and limits of its descendants. Each round of a pool without weights first divides
+the units that only those descendants can sell: see [the rule](../spec/placement.md#parents). A descendant's call, or a new child, starts such rounds. Nothing new is stored.
 
-**Still open.** A placement call changes only its pool, as the API says. Beside a child that follows demand, weights on the parent would stop that child's sales in a cut, so the import only warns.
-Both need a parent's broker to learn its children's targets, which is a new message and a new policy.
+**Failed attempt.** Taking the reserve of automatic placement from those units too left a site with only 93% of a parent whose child it held whole. The origin now says whether any child needs the reserve.
+Letting a donor's restore run beside the rounds was dropped too: it disregards the weights.
 
-**Tests.** `TestImportPlacesTheParentOfPlacedPools` and `TestPlanAncestorWeights`; for the open part, `TestKnownBugCutOffSiteSellsItsPlacedChild`.
+**Cost.** Up to ten rounds per ancestor after a call, and after a leader's first use of a placed child. Each round reads the placed descendants, through a fifth index in memory.
+If the placed children's limits cover the whole parent, a sibling without weights follows demand only with a tenth of the parent's units.
 
-A second model reviewed the fix with real imports and a cut. A child without weights that a later file adds leaves its parent's derived weights in place, without a warning.
-On real processes a cut-off site then gave `503 rights_unreachable` for that child, and sold one that had weights. This is open, and has no test.
+**Still open.** A shard does not know which child has sold. It attributes all sales to the placed ones, since the opposite error would take units from a sibling that follows demand today.
+A sibling's sales therefore lower the placed share. The exact rule needs every child's free units at the parent's brokers, durably.
+A last ancestor's origin also knows only its own children, and an adjustment or a deletion starts no round.
+
+**Tests.** `TestCutOffSiteSellsItsPlacedChild`, `TestAncestorsFollowThePlacementOfTheirDescendants`, `TestParentServesAPlacedChildAndOneThatFollowsDemand` and two more failed before.
+`TestCutOffSiteSellsAChildThatFollowsItsPlacedSibling` checks the reserve, and `TestImportPlacesTheParentOfPlacedPools` uses real nodes. `TestKnownBugSalesOfASiblingLowerTheShareOfAPlacedChild` shows the open part.

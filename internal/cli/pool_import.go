@@ -92,11 +92,6 @@ func (importer *poolImport) importRows(ctx context.Context, remote *remote, rows
 	if err != nil {
 		return fmt.Errorf("no pool was created:\n%w", err)
 	}
-	ancestorWeights := planAncestorWeights(rows, pools)
-	for _, name := range slices.Sorted(maps.Keys(ancestorWeights)) {
-		remote.command.PrintErrf("pool=%q gets site_weights=%s from the pools under it\n", name, cmp.Or(poolcsv.FormatSiteValues(ancestorWeights[name]), "automatic"))
-		placements = append(placements, client.Placement{ID: rand.Text(), Pool: name, SiteWeights: ancestorWeights[name]})
-	}
 	if importer.isDryRun {
 		if len(placements) > 0 {
 			remote.command.PrintErrf("%d new or existing pools would be placed by their site_weights\n", len(placements))

@@ -244,6 +244,8 @@ type PlacementMessage struct {
 	Sent uint64
 	// These are DemandUnits and EchoedDemandUnits without their decay.
 	TotalDemandUnits, EchoedTotalDemandUnits float64
+	// HasAutomaticChild is set by the origin of a pool with placed descendants, if it also has a child that follows demand.
+	HasAutomaticChild bool
 }
 
 // UnitClaim is the units of one pool that a shard's waiting requests of one rank need: see spec/priority.md.

@@ -2335,8 +2335,8 @@ func (z PlacementKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PlacementMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendInt64(o, z.PlacedAtMillis)
@@ -2347,6 +2347,7 @@ func (z *PlacementMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Sent)
 	o = msgp.AppendFloat64(o, z.TotalDemandUnits)
 	o = msgp.AppendFloat64(o, z.EchoedTotalDemandUnits)
+	o = msgp.AppendBool(o, z.HasAutomaticChild)
 	return
 }
 
@@ -2443,6 +2444,14 @@ func (z *PlacementMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasAutomaticChild, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasAutomaticChild")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2457,7 +2466,7 @@ func (z *PlacementMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PlacementMessage) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint64Size + msgp.Float64Size + msgp.Float64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint64Size + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize
 	return
 }
 

@@ -23,6 +23,7 @@ func (lifecycle *poolLifecycle) executeChildRegistration(current *call) {
 	case !lifecycle.ledger.HasChildRow(parent.name, child) && lifecycle.rejectIfSpaceIsLow(current, protocol.SpaceRefusesRows):
 	default:
 		lifecycle.ledger.RegisterChild(parent.name, child)
+		parent.rights.FollowChildren(lifecycle.now.Monotonic)
 		report := &protocol.Report{Ancestors: slices.Concat([]string{parent.name}, account.GetAncestors())}
 		lifecycle.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: report})
 	}

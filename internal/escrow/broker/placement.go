@@ -59,6 +59,8 @@ type roundState struct {
 	awaitsAllSites      bool
 	// hasEqualPrior makes those rounds disregard the current distribution, as a return to automatic placement requires.
 	hasEqualPrior bool
+	// hasAutomaticChild is the origin's latest PlacementMessage.HasAutomaticChild.
+	hasAutomaticChild bool
 	// targetUnits is the own site's latest target.
 	targetUnits int64
 }
@@ -101,8 +103,8 @@ func (pool *Pool) getRounds() *roundState {
 	return rounds
 }
 
-// followPlacementCall starts to apply a call that is new to this leader. An operator's weights also replace the equal
-// share that a drained site takes back.
+// followPlacementCall starts to apply a call that is new to this leader. An operator's weights, also those of descendants,
+// replace the equal share that a drained site takes back.
 func (pool *Pool) followPlacementCall(now time.Duration) {
 	placement := &pool.placement
 	if sale := pool.Account.GetSale(); sale != placement.sale {
@@ -114,12 +116,8 @@ func (pool *Pool) followPlacementCall(now time.Duration) {
 			pool.startCallRounds(now, len(call.SiteWeights) == 0)
 		}
 	}
-	switch {
-	case now < pool.restoreAt:
-	case len(placement.siteWeights) > 0:
+	if now >= pool.restoreAt && (len(placement.siteWeights) > 0 || len(pool.Account.ListPlacedDescendants()) > 0) {
 		pool.endRestore()
-		pool.startCallRounds(now, false)
-	case len(pool.Account.ListPlacedDescendants()) > 0:
 		pool.startCallRounds(now, false)
 	}
 }
@@ -135,21 +133,6 @@ func (pool *Pool) resumePlacement(now time.Duration) {
 	}
 	if row.HasCallRounds && (pool.placement.rounds == nil || pool.placement.rounds.remainingCallRounds == 0) {
 		pool.startCallRounds(now, false)
-		pool.Account.SetCallRounds(pool.IsPrimary()) // An added shard may have become the broker.
-	}
-}
-
-// TakeNewCall reports once that a placement call is new to this leader. The pool's ancestors must then get FollowDescendant.
-func (pool *Pool) TakeNewCall() bool {
-	hasNewCall := pool.placement.hasNewCall
-	pool.placement.hasNewCall = false
-	return hasNewCall
-}
-
-// FollowDescendant starts to apply a descendant's new placement call, unless the pool has weights of its own.
-func (pool *Pool) FollowDescendant(now time.Duration, descendant *Pool) {
-	if pool.Account != nil && len(pool.Account.GetSale().GetPlacement().SiteWeights) == 0 {
-		pool.startCallRounds(now, len(descendant.placement.siteWeights) == 0)
 	}
 }
 
@@ -268,13 +251,16 @@ func (pool *Pool) finishRound(now time.Duration) {
 		shares.setTargetsByWeight(placement.siteWeights)
 	} else {
 		shares.addOlderDemand()
-		shares.setPlacedUnits(pool.Account.GetKnownLimit(), pool.Account.ListPlacedDescendants())
+		shares.setPlacedUnits(pool.Account.GetKnownLimit(), pool.Account.ListPlacedDescendants(), rounds.hasAutomaticChild)
 		shares.setTargetsByDemand(followsCall && rounds.hasEqualPrior)
 	}
 	rounds.countCallRound(shares)
 	pool.Account.SetCallRounds(rounds.remainingCallRounds > 0)
 	// A donor that owes over a third of its units may have to recall some from its members, which takes another round.
 	rounds.timeoutAt, rounds.dueFraction = deadline.Never, roundFraction
+	if followsCall && !rounds.hasEqualPrior && len(placement.siteWeights) == 0 {
+		rounds.dueFraction = firstRoundFraction // A descendant's call must not delay the first round by demand.
+	}
 	if slices.ContainsFunc(shares[1:], func(donor siteShare) bool { return float64(shares.getRequestedUnits(donor)) > donor.freeUnits/3 }) {
 		rounds.dueFraction = repeatFraction
 	}
@@ -342,6 +328,10 @@ func (pool *Pool) mergeSiteDemand(now time.Duration, from topology.ShardID, mess
 	site := &pool.getRounds().sites[from.GetSiteIndex()]
 	site.demand.RaiseUnits(now, message.DemandUnits, message.TotalDemandUnits)
 	pool.placement.demand.RaiseUnits(now, message.EchoedDemandUnits, message.EchoedTotalDemandUnits)
+	if rounds := pool.placement.rounds; message.HasAutomaticChild != rounds.hasAutomaticChild && from == pool.tree.Cluster.GetOrigin(pool.name) {
+		rounds.hasAutomaticChild = message.HasAutomaticChild
+		pool.FollowChildren(now)
+	}
 	return site
 }
 
@@ -350,6 +340,10 @@ func (pool *Pool) sendSiteDemand(now time.Duration, to topology.ShardID, message
 	own, echoed := &pool.placement.demand, &pool.placement.rounds.sites[to.GetSiteIndex()].demand
 	message.DemandUnits, message.TotalDemandUnits = own.GetUnits(now), own.GetTotalUnits()
 	message.EchoedDemandUnits, message.EchoedTotalDemandUnits = echoed.GetUnits(now), echoed.GetTotalUnits()
+	if pool.tree.Cluster.GetOrigin(pool.name) == pool.tree.Shard {
+		message.HasAutomaticChild = pool.hasAutomaticChild()
+		pool.placement.rounds.hasAutomaticChild = message.HasAutomaticChild
+	}
 	pool.sendPlacement(to, message)
 }
 

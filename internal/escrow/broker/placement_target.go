@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/rate"
 )
 
@@ -49,42 +48,29 @@ func (shares siteShares) sumFreeUnits() (units float64) {
 	return units
 }
 
-// divideUnits sets the targets to placedUnits, plus the remaining units in proportion to getWeight. If every weight is 0, no unit moves.
-func (shares siteShares) divideUnits(getWeight func(siteShare) float64) {
-	totalUnits, totalWeight := shares.sumFreeUnits(), 0.0
+// sumUnplacedUnits returns the free units beyond the placedUnits.
+func (shares siteShares) sumUnplacedUnits() (units float64) {
 	for _, share := range shares {
-		totalUnits, totalWeight = totalUnits-share.placedUnits, totalWeight+getWeight(share)
+		units += share.freeUnits - share.placedUnits
+	}
+	return max(0, units)
+}
+
+// divideUnits sets the targets to parts of the unplaced units, in proportion to getWeight. If every weight is 0, no unit moves.
+func (shares siteShares) divideUnits(getWeight func(siteShare) float64) {
+	totalUnits, totalWeight := shares.sumUnplacedUnits(), 0.0
+	for _, share := range shares {
+		totalWeight += getWeight(share)
 	}
 	for index, share := range shares {
-		if shares[index].targetUnits = share.freeUnits; totalWeight > 0 {
-			shares[index].targetUnits = share.placedUnits + totalUnits*getWeight(share)/totalWeight
+		if shares[index].targetUnits = share.freeUnits - share.placedUnits; totalWeight > 0 {
+			shares[index].targetUnits = totalUnits * getWeight(share) / totalWeight
 		}
 	}
 }
 
 func (shares siteShares) setTargetsByWeight(weights []int64) {
 	shares.divideUnits(func(share siteShare) float64 { return float64(getSiteWeight(weights, share.siteIndex)) })
-}
-
-// setPlacedUnits divides by the descendants' weights the free units that exceed the rest of the pool's limit. A shard does not
-// know which descendants have sold, and no more than that rest can be needed by those that follow demand.
-func (shares siteShares) setPlacedUnits(limit int64, descendants []*ledger.Pool) {
-	var placedLimit float64
-	for _, descendant := range descendants {
-		weights, totalWeight := descendant.GetSale().GetPlacement().SiteWeights, 0.0
-		for _, weight := range weights {
-			totalWeight += float64(weight)
-		}
-		units := float64(max(0, descendant.GetKnownLimit()))
-		placedLimit += units
-		for index, share := range shares {
-			shares[index].placedUnits += units * float64(getSiteWeight(weights, share.siteIndex)) / max(1, totalWeight)
-		}
-	}
-	placedFreeUnits := max(0, shares.sumFreeUnits()-max(0, float64(limit)-placedLimit))
-	for index := range shares {
-		shares[index].placedUnits *= min(1, placedFreeUnits/max(1, placedLimit))
-	}
 }
 
 // addOlderDemand fills the sample of a slow sale up to minSampleUnits. Its recent demand alone would count as noise.
@@ -103,7 +89,7 @@ func (shares siteShares) addOlderDemand() {
 // setTargetsByDemand takes the current distribution as its prior, which preserves a creation's weights until demand
 // contradicts them. One standard deviation in the other sites' favour keeps noise from moving units.
 func (shares siteShares) setTargetsByDemand(hasEqualPrior bool) {
-	equalShare := shares.sumFreeUnits() / float64(len(shares))
+	equalShare := shares.sumUnplacedUnits() / float64(len(shares))
 	shares.divideUnits(func(share siteShare) float64 {
 		if hasEqualPrior {
 			return share.demandUnits + priorFraction*equalShare
@@ -115,7 +101,7 @@ func (shares siteShares) setTargetsByDemand(hasEqualPrior bool) {
 		return max(0, share.demandUnits+deviation) + priorFraction*max(0, share.freeUnits-share.placedUnits)
 	})
 	// The sites above the reserve pay for those below it, in proportion to their excess.
-	reserve, excess := reserveFraction*equalShare, 0.0
+	reserve, excess := min(equalShare, reserveFraction*(shares.sumFreeUnits()/float64(len(shares)))), 0.0
 	for _, share := range shares {
 		excess += max(0, share.targetUnits-reserve)
 	}
@@ -123,6 +109,7 @@ func (shares siteShares) setTargetsByDemand(hasEqualPrior bool) {
 		if excess > 0 {
 			shares[index].targetUnits = reserve + max(0, share.targetUnits-reserve)/excess*(equalShare-reserve)*float64(len(shares))
 		}
+		shares[index].targetUnits += share.placedUnits
 	}
 }
 

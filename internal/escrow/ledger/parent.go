@@ -65,16 +65,23 @@ func (ledger *Ledger) putChildRow(parent, child string, isRegistered bool) {
 }
 
 // FindChild returns a registered child of parent that has no tombstone, or "".
-func (ledger *Ledger) FindChild(parent string) string {
+func (ledger *Ledger) FindChild(parent string) string { return ledger.findChildExcept(parent, nil) }
+
+// HasChildExcept reports whether FindChild has a result outside excludedNames. Only the origin knows the children.
+func (pool *Pool) HasChildExcept(excludedNames map[string]bool) bool {
+	return pool.ledger.findChildExcept(pool.Name, excludedNames) != ""
+}
+
+func (ledger *Ledger) findChildExcept(parent string, excludedNames map[string]bool) string {
 	written := ledger.childRows[parent]
 	for child, value := range ledger.rangePrefix(getChildRowKey(parent, ""), "") {
 		isRegistered, _, _ := msgp.ReadBoolBytes([]byte(value)) // A leader reports a malformed row when it loads the ledger.
-		if _, isWritten := written[child]; isRegistered && !isWritten && !ledger.isPoolDeleted([]byte(child)) {
+		if _, isWritten := written[child]; isRegistered && !isWritten && !excludedNames[child] && !ledger.isPoolDeleted([]byte(child)) {
 			return child
 		}
 	}
 	for _, child := range slices.Sorted(maps.Keys(written)) {
-		if written[child] && !ledger.isPoolDeleted([]byte(child)) {
+		if written[child] && !excludedNames[child] && !ledger.isPoolDeleted([]byte(child)) {
 			return child
 		}
 	}

@@ -39,7 +39,7 @@ func TestDonorRegainsUnitsAfterALeaderChangeFollowsALargeRequest(t *testing.T) {
 
 func TestPlacementResumesAfterEverySiteRestarts(t *testing.T) {
 	t.Parallel()
-	for pool, percents := range map[string][]int64{showPool: {0, 100, 0}, "section": {3, 93, 3}} {
+	for pool, percents := range map[string][]int64{showPool: {0, 100, 0}, "section": {0, 100, 0}} {
 		scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
 		scenario.expectCode(protocol.CodeOK, 0, makeChild("section", showPool, 6000))
 		scenario.expectCode(protocol.CodeOK, 0, makePlacement(pool, "placement", scenario.cluster.GetBroker(pool, 0), 0, 1))

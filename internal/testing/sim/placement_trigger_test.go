@@ -115,7 +115,7 @@ func TestCutOffSiteSellsItsPlacedChild(t *testing.T) {
 		scenario.expectCode(protocol.CodeOK, 0, makeChild("section", showPool, 6000))
 		scenario.placeChild("section", "placement", 9, 1)
 		scenario.expectNoMessagesWhileIdle()
-		scenario.expectGrantInCut(0, "section", 5000)
+		scenario.expectGrantInCut(0, "section", 5300)
 		scenario.finish()
 	})
 }
@@ -131,12 +131,12 @@ func TestAncestorsFollowThePlacementOfTheirDescendants(t *testing.T) {
 	}
 	scenario.placeChild("front", "first", 1)
 	scenario.placeChild("back", "first", 0, 1)
-	scenario.expectSitePercents(48, 48, 3)
+	scenario.expectSitePercents(50, 50, 0)
 	scenario.placeChild("tier", "first", 0, 0, 1)
-	scenario.expectSitePercents(3, 3, 93)
+	scenario.expectSitePercents(0, 0, 100)
 	scenario.placeChild("tier", "second")
-	scenario.expectSitePercents(48, 48, 3)
-	scenario.expectGrantInCut(1, "back", 2700)
+	scenario.expectSitePercents(50, 50, 0)
+	scenario.expectGrantInCut(1, "back", 2900)
 	scenario.Heal()
 	scenario.finish()
 }
@@ -146,7 +146,7 @@ func TestParentReturnsToEqualSharesWithItsChild(t *testing.T) {
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
 	scenario.expectCode(protocol.CodeOK, 0, makeChild("section", showPool, 6000))
 	scenario.placeChild("section", "first", 1)
-	scenario.expectSitePercents(93, 3, 3)
+	scenario.expectSitePercents(100, 0, 0)
 	scenario.placeChild("section", "second")
 	scenario.expectSitePercents(33, 33, 33)
 	scenario.expectCode(protocol.CodeOK, 0, scenario.makeSitePlacement("own", 0, 0, 1))
@@ -155,14 +155,37 @@ func TestParentReturnsToEqualSharesWithItsChild(t *testing.T) {
 	scenario.finish()
 }
 
-func TestParentRegainsThePlacementOfItsChildAfterALargeRequest(t *testing.T) {
+func TestCutOffSiteSellsAChildThatFollowsItsPlacedSibling(t *testing.T) {
 	t.Parallel()
-	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
+	for parentRaise, quantity := range map[int64]int64{0: 150, 900: 250} {
+		for siteIndex := range 3 {
+			scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
+			scenario.expectCode(protocol.CodeOK, 0, makeChild("placed", showPool, 6000))
+			scenario.placeChild("placed", "placement", append(make([]int64, siteIndex), 1)...)
+			if parentRaise > 0 {
+				scenario.expectCode(protocol.CodeOK, 0, makeAdjustment(scenario.MakeID(0), parentRaise))
+			}
+			scenario.expectCode(protocol.CodeOK, 0, makeChild("automatic", showPool, 900))
+			scenario.RunFor(placementTimeout)
+			scenario.expectNoMessagesWhileIdle()
+			scenario.expectGrantInCut((siteIndex+1)%3, "automatic", quantity)
+			scenario.finish()
+		}
+	}
+}
+
+func TestParentRegainsThePlacementOfItsChildAfterALargeRequest(t *testing.T) {
+	runSeeds(t, 6, checkParentRegainsUnits)
+}
+
+func checkParentRegainsUnits(t *testing.T, seed uint64) {
+	scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}}, 6000)
 	scenario.expectCode(protocol.CodeOK, 0, makeChild("section", showPool, 6000))
-	scenario.placeChild("section", "placement", 1)
+	scenario.placeChild("section", "placement", 28, 1, 1)
 	grant := scenario.expectCode(protocol.CodeOK, 1, makePoolGrant(scenario.MakeID(1), "section", 5000))
 	scenario.expectCode(protocol.CodeOK, 1, makeRelease(grant.Request.ID, "", 0))
 	scenario.RunFor(2 * placementTimeout)
+	scenario.expectSitePercents(93, 3, 3)
 	scenario.expectGrantInCut(0, "section", 5000)
 	scenario.finish()
 }

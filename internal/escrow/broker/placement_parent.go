@@ -1,0 +1,71 @@
+package broker
+
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
+)
+
+// "Parents" in spec/placement.md.
+
+// TakeNewCall reports once that a placement call is new to this leader. The pool's ancestors must then get FollowDescendant.
+func (pool *Pool) TakeNewCall() bool {
+	hasNewCall := pool.placement.hasNewCall
+	pool.placement.hasNewCall = false
+	return hasNewCall
+}
+
+// FollowDescendant starts to apply a descendant's new placement call, unless the pool has weights of its own.
+func (pool *Pool) FollowDescendant(now time.Duration, descendant *Pool) {
+	if pool.isAutomatic() {
+		pool.startCallRounds(now, len(descendant.placement.siteWeights) == 0)
+	}
+}
+
+// FollowChildren starts rounds if the weights of descendants apply to the pool.
+func (pool *Pool) FollowChildren(now time.Duration) {
+	if pool.isAutomatic() && len(pool.Account.ListPlacedDescendants()) > 0 {
+		pool.startCallRounds(now, false)
+	}
+}
+
+func (pool *Pool) isAutomatic() bool {
+	return pool.Account != nil && len(pool.Account.GetSale().GetPlacement().SiteWeights) == 0
+}
+
+// hasAutomaticChild reports, at the origin, whether the pool has placed descendants, and a child that neither is nor has one.
+func (pool *Pool) hasAutomaticChild() bool {
+	if !pool.isAutomatic() {
+		return false
+	}
+	placedNames := map[string]bool{}
+	for _, descendant := range pool.Account.ListPlacedDescendants() {
+		placedNames[descendant.Name], placedNames[descendant.GetAncestors()[0]] = true, true
+	}
+	return len(placedNames) > 0 && pool.Account.HasChildExcept(placedNames)
+}
+
+// setPlacedUnits divides by the descendants' weights the free units that exceed the rest of the pool's limit. That rest is
+// left whole for the other children, because a shard does not know which have sold. Without a rest, they get the reserve.
+func (shares siteShares) setPlacedUnits(limit int64, descendants []*ledger.Pool, hasAutomaticChild bool) {
+	var placedLimit float64
+	for _, descendant := range descendants {
+		weights, totalWeight := descendant.GetSale().GetPlacement().SiteWeights, 0.0
+		for _, weight := range weights {
+			totalWeight += float64(weight)
+		}
+		units := float64(max(0, descendant.GetKnownLimit()))
+		placedLimit += units
+		for index, share := range shares {
+			shares[index].placedUnits += units * float64(getSiteWeight(weights, share.siteIndex)) / max(1, totalWeight)
+		}
+	}
+	restUnits := max(0, float64(limit)-placedLimit)
+	if restUnits == 0 && hasAutomaticChild {
+		restUnits = reserveFraction * shares.sumFreeUnits()
+	}
+	placedFraction := min(1, max(0, shares.sumFreeUnits()-restUnits)/max(1, placedLimit))
+	for index := range shares {
+		shares[index].placedUnits *= placedFraction
+	}
+}
