@@ -16,6 +16,13 @@ func (pool *Pool) getUsedUnits() int64 {
 	return int64(totals.Received-totals.Sent) - pool.Account.GetFree()
 }
 
+// getUsedUnitsOfDemand returns the most used units that a broker derives from a demand. They include the units that claims
+// retain, and those in flight to the broker, so a later report may have to correct them.
+func (pool *Pool) getUsedUnitsOfDemand() int64 {
+	totals := pool.Account.GetTotals(pool.primary)
+	return pool.getUsedUnits() + pool.retainedUnits + int64(totals.Sent-totals.Confirmed)
+}
+
 // isMemberReportDue starts at an eighth of a member's equal part, and doubles that up to a 32nd of its site's. A member
 // with few free units sends none, because its next demand for a refill carries the report.
 func (pool *Pool) isMemberReportDue(now time.Duration) bool {
