@@ -13,6 +13,17 @@ So it invalidated, 50 times a second, and those invalidations overlapped.
 
 **Cost.** A release that finds no match there exceeds its 310 ms by an invalidation. That was not measured.
 
-**Test.** The test now has 24 seeds, of which two failed before. Of 300 seeds one still fails, on the first 0.75 s of its load.
+**Test.** The test now has 24 seeds, of which two failed before.
 
 A second model reviewed the fix by reading, and found no bug.
+
+## An outdated hint
+
+**Symptom.** One of 300 seeds still failed, on the first 0.75 s of its load.
+
+**Cause.** A trace of the routing showed a round trip of 288 ms instead of 144. The buyers' broker had sent its first hint while its own rate was still rising, so it said that most requests
+were at its members, which doubles a handoff's time. That became false within milliseconds, but only the next renewal reported it.
+
+**Fix.** A broker with frequent requests reports that change at the next tick. The opposite change still waits, so the cost is at most one more lease request per renewal.
+
+**Test.** `TestOutdatedRateHintDoesNotStarveRefusals` runs that seed. Seeds 0 to 299 pass.

@@ -41,4 +41,3 @@ refills counted as demand, so it soon reported twice the others' rate itself. Si
 ## What remains
 
 - Those returns still add up. In about 5,300 random seeds, the longest call that started 2 s after the heal or later took 3.77 s. At 4 s it would get `timeout`.
-- `TestSteadyReleasesDoNotStarveRefusals` fails on 1 of 300 seeds, in which every slow refusal arrives in the first 0.75 s: see [the fix of the others](bug-releases-starve-distant-refusals.md).

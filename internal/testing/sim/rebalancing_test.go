@@ -61,6 +61,12 @@ func TestSteadyReleasesDoNotStarveRefusals(t *testing.T) {
 	runSeeds(t, 24, requirePromptRefusalsBesideReleases)
 }
 
+// With this seed, the buyers' broker first reports that most requests are at its members.
+func TestOutdatedRateHintDoesNotStarveRefusals(t *testing.T) {
+	t.Parallel()
+	requirePromptRefusalsBesideReleases(t, 33)
+}
+
 func requirePromptRefusalsBesideReleases(t *testing.T, seed uint64) {
 	const unitCount, releaseInterval = 200, 20 * time.Millisecond
 	scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{4, 4, 4}}, unitCount)
