@@ -12,7 +12,8 @@ reported a rate, which one request does not have.
 **Cost.** One restore per donor, 3 s after its last such transfer. A donor that is cut off then lost its restore at first. It now postpones it until another site has responded, which can cost a probe and half a second.
 Asking whether a site is reachable did not work: an idle link counts as reachable until something is sent on it.
 
-**Still open.** The timer is volatile, so a donor whose leader changes in those 3 s does not restore. A new leader cannot tell a drained site from one that its creation's weights or demand left with little,
-so a fix needs a stored row for every donation.
+**Leader changes.** The timer was volatile, so a donor whose leader changed in those 3 s did not restore. Neither did the rounds of a placement call resume if every site restarted.
+A broker's pool row now marks both, and a new leader schedules the marked pools. That costs two writes of the row per restore, and per call or first use of a placed pool in a term.
+A leader of `121a5fa5` drops the marks, which are only hints.
 
-**Test.** `TestSitesRegainUnitsAfterOneLargeRequest`, `TestDonorRegainsUnitsAfterACutFollowsALargeRequest`; for the open part, `TestKnownBugDonorStaysDrainedAfterALeaderChangeFollowsALargeRequest`.
+**Test.** `TestSitesRegainUnitsAfterOneLargeRequest`, `TestDonorRegainsUnitsAfterACutFollowsALargeRequest`, `TestDonorRegainsUnitsAfterALeaderChangeFollowsALargeRequest` and `TestPlacementResumesAfterEverySiteRestarts`.

@@ -187,5 +187,4 @@ A second model-labelled review used nine real processes: 2,000 imported pools, l
 - Nothing showed a pool's weights, and `pool get` did not show its sites' units.
 - Each run of an import used one of a pool's 500 calls. After those the import failed, a call by prefix stopped at that pool, and the pool kept its weights for ever.
 
-Open, because an idle pool has no rounds: released units and, without weights, a settlement's surplus stay in their site until demand moves them. A placement also waits for the pool's next request if every site
-restarts before its units have moved.
+Open, because an idle pool has no rounds: released units and, without weights, a settlement's surplus stay in their site until demand moves them.
