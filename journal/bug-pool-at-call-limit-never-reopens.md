@@ -13,3 +13,6 @@
 **Cost.** A pool's sale can hold 20 times as many calls, and each call rewrites it.
 
 **Test.** `TestPoolAtItsCallLimitReopens` failed before.
+
+**Schedules.** They were still refused after 500 calls of any kind, so that they could not prevent an opening, which no longer needed that. They now have the limit of a reopening, and `TestScheduleHasTheLimitOfAReopening` failed before.
+The largest sale is no larger, since 1,000 windows in all still bound them. `TestKnownBugPoolAtItsWindowLimitRefusesASchedule` shows that remaining limit.

@@ -50,7 +50,7 @@ func (sale *Sale) HasRoomFor(call *SaleCall) bool {
 		for index := range sale.Calls {
 			windowCount += len(sale.Calls[index].Windows)
 		}
-		return len(sale.Calls) < MaxCallsBeforePlacement && windowCount <= MaxPoolWindows
+		return len(sale.Calls) < MaxCallsBeforeReopening && windowCount <= MaxPoolWindows
 	case call.IsOpen:
 		return len(sale.Calls) < MaxSaleCalls || len(sale.Calls) < MaxCallsBeforeReopening && sale.GetStatus().GetEventType() != EventOpened
 	default:

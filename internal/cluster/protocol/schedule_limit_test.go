@@ -16,3 +16,12 @@ func TestSaleAtItsLastLimitFitsAPacketAndTakesOnlyAClose(t *testing.T) {
 		t.Errorf("size=%d exceeds MaxPacketBytes=%d", size, MaxPacketBytes)
 	}
 }
+
+func TestScheduleHasTheLimitOfAReopening(t *testing.T) {
+	schedule := &SaleCall{IsSchedule: true, Windows: make([]Window, 1)}
+	for callCount, expected := range map[int]bool{MaxCallsBeforePlacement: true, MaxCallsBeforeReopening - 1: true, MaxCallsBeforeReopening: false} {
+		if hasRoom := (&Sale{Calls: make([]SaleCall, callCount)}).HasRoomFor(schedule); hasRoom != expected {
+			t.Errorf("hasRoom=%t after callCount=%d, expected %t", hasRoom, callCount, expected)
+		}
+	}
+}

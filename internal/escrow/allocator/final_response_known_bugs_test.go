@@ -45,12 +45,12 @@ func TestKnownBugAbandonedAttemptIsGrantedAfterItsRetryGotPoolClosed(t *testing.
 }
 
 // See journal/bug-pool-at-call-limit-never-reopens.md.
-func TestKnownBugPoolAtItsCallLimitRefusesASchedule(t *testing.T) {
+func TestKnownBugPoolAtItsWindowLimitRefusesASchedule(t *testing.T) {
 	knownbug.ExpectFailure(t, "too many sale calls", func(t *testing.T) {
 		shard := newSingleShard(t)
 		shard.createPools(10, testPool)
-		for index := range protocol.MaxCallsBeforePlacement + 1 {
-			shard.execute(protocol.Request{Operation: protocol.OperationSchedulePool, Pool: testPool, Query: &protocol.Query{SaleCallID: fmt.Sprint(index)}})
+		for index := range protocol.MaxPoolWindows/10 + 1 {
+			shard.execute(protocol.Request{Operation: protocol.OperationSchedulePool, Pool: testPool, Query: &protocol.Query{SaleCallID: fmt.Sprint(index), Windows: make([]protocol.Window, 10)}})
 			if shard.runIterations(4); shard.lastResponse.Code == protocol.CodeTooManySaleCalls {
 				t.Fatalf("the schedule with index=%d is refused for too many sale calls", index)
 			}

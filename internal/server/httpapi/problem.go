@@ -95,7 +95,7 @@ var refusals = [...]refusal{
 	protocol.CodePoolClosed: {newProblem(http.StatusLocked, "pool_closed", ""), true, "is closed; the same id can be granted once it opens"},
 	protocol.CodeOutOfScope: {ProblemForbidden, false, "has a pool or a channel outside the token's scope"},
 	protocol.CodeTooManySaleCalls: {problemInvalidRequest, true, fmt.Sprintf("has reached its limit of %d calls before an open or close that changes nothing, "+
-		"of %d before any open, of %d before a placement or a schedule, or of %d windows",
+		"of %d before any open or schedule, of %d before a placement, or of %d windows",
 		protocol.MaxSaleCalls, protocol.MaxCallsBeforeReopening, protocol.MaxCallsBeforePlacement, protocol.MaxPoolWindows)},
 	protocol.CodeOtherParent: {newProblem(http.StatusConflict, "pool_exists", ""), true, "was created with another parent, or with none"},
 	protocol.CodePoolHasChildren: {newProblem(http.StatusConflict, "pool_in_use", ""), true,
