@@ -28,7 +28,11 @@ Cost: a new raise of an older pool stays off sale until the operator releases it
 A leader of the previous release ignores these rules, and sold the refunds again. Only the finalization excludes that code, so `--assume-sold` now raises the cluster version first, and says so.
 Asking for a separate `finalize-upgrade` was rejected, because every restore of that release's backups starts at version 8, and its documented steps would have failed.
 
-Cost: no rollback afterwards. While the upgrade is pending, the command is refused until every node responds and runs this release. A node's report has one more field.
+Cost: no rollback afterwards. While the upgrade is pending, the command is refused until every node that responds runs this release. A node's report has one more field.
+
+**Review.** A model ran the command on real processes in the middle of an upgrade. The first version also waited for nodes that were down, so a dead spare kept a recovered site frozen until it was replaced.
+That protected nothing: a node that returns with the previous release is rejected by its peers, and is not ready until it is upgraded. The notice was printed only after the last step, so an interrupted run had finalized in silence.
+Both are fixed. The refusal for a running node of the previous release stays, since the raise would disconnect it. Upgrading such nodes beside frozen shards, and then settling, worked.
 
 ## Still open
 

@@ -11,18 +11,20 @@ import (
 // A leader that lacks protocol.Version9 would sell the units that SettleOptions.AssumesSold keeps off sale. Only the
 // finalization of the upgrade excludes a rollback to such a build.
 
-// planFinalization fails unless the upgrade is finalized, or every node can take part.
+// planFinalization fails if the finalization would disconnect a running node. A node that is down, as in most disasters, does not
+// prevent it: that learns the version from its peers, which reject it while it runs the previous release.
 func (s *settlement) planFinalization() error {
 	isFinalized := func(node topology.NodeID) bool { return s.nodes[node].ClusterVersion >= protocol.Version9 }
 	if !s.options.AssumesSold || slices.ContainsFunc(s.listRespondingNodes(), isFinalized) {
 		return nil
 	}
-	blocking := slices.DeleteFunc(s.Cluster.ListNodes(), func(node topology.NodeID) bool {
-		return s.Cluster.GetNode(node).IsRemoved() || s.nodes[node] != nil && s.nodes[node].MaxClusterVersion >= protocol.Version9
-	})
-	if s.result.FinalizesUpgrade = true; len(blocking) > 0 {
+	outdated := slices.DeleteFunc(s.listRespondingNodes(), func(node topology.NodeID) bool { return s.nodes[node].MaxClusterVersion >= protocol.Version9 })
+	if len(outdated) > 0 {
 		return fmt.Errorf("--assume-sold must finalize the upgrade to cluster_version=%d, because the previous release would sell the units that it keeps off sale. "+
-			"But nodes=%s do not respond, or run that release; start, replace or upgrade them. Nothing was settled", protocol.Version9, s.formatNodes(blocking))
+			"But nodes=%s run that release; restart them with this one, or use --calls alone. Nothing was settled", protocol.Version9, s.formatNodes(outdated))
+	}
+	if s.result.FinalizesUpgrade = true; s.options.AnnounceFinalization != nil {
+		s.options.AnnounceFinalization()
 	}
 	return nil
 }

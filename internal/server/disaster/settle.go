@@ -21,6 +21,8 @@ type SettleOptions struct {
 	IsDryRun    bool
 	// SharedScopes is as in protocol.Import.
 	SharedScopes []protocol.GrantScope
+	// AnnounceFinalization, unless it is nil, is called before the cluster version is raised, since a later step can fail. A dry run calls it too.
+	AnnounceFinalization func()
 }
 
 // SettleResult is the plan of a settlement.
