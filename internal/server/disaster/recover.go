@@ -79,7 +79,7 @@ func (c *Coordinator) Recover(options RecoverOptions) ([]ShardResult, error) {
 	return c.Recover(options)
 }
 
-// recoverOnce also returns the shards that have copied a part of a log which no source continues.
+// recoverOnce also returns the shards that have copied a part of a log which no source continues, or that were created twice.
 func (c *Coordinator) recoverOnce(options RecoverOptions) (results []ShardResult, abandoned []topology.ShardID, err error) {
 	startedAt := c.Environment.GetTime()
 	shards, uncreated, err := c.retireShards(options)
@@ -129,7 +129,7 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards, uncreated []
 	}
 	if err == nil {
 		var lost []topology.ShardID
-		lost, err = c.listLostIncarnations(slices.DeleteFunc(slices.Clone(shards), func(shard topology.ShardID) bool { return !isPending(shard) }))
+		lost, err = c.listLostIncarnations(slices.DeleteFunc(slices.Clone(shards), func(shard topology.ShardID) bool { return !isPending(shard) }), options.Sources)
 		retired = append(retired, lost...)
 	}
 	if err != nil || len(retired) == 0 {
@@ -149,9 +149,9 @@ func (c *Coordinator) retireShards(options RecoverOptions) (shards, uncreated []
 
 // listLostIncarnations returns those of the pending shards that were created, have lost most of their disks, and stay stopped.
 // They can neither be created again nor start.
-func (c *Coordinator) listLostIncarnations(pending []topology.ShardID) (lost []topology.ShardID, err error) {
+func (c *Coordinator) listLostIncarnations(pending []topology.ShardID, backupSources []Source) (lost []topology.ShardID, err error) {
 	mayStart := func(shard topology.ShardID) bool {
-		isCreated, emptyCount := false, 0
+		isCreated, emptyCount := c.hasServed(shard, backupSources), 0
 		for node, report := range c.nodes { // The order is irrelevant.
 			if report.Data == nil {
 				continue
@@ -167,6 +167,13 @@ func (c *Coordinator) listLostIncarnations(pending []topology.ShardID) (lost []t
 		err = c.surveyNodes(false) // The voters of a shard that had just been created have their logs by now.
 	}
 	return slices.DeleteFunc(lost, mayStart), err
+}
+
+// hasServed reports whether a backup has the shard's current incarnation, which none reads until it has inherited its records.
+func (c *Coordinator) hasServed(shard topology.ShardID, backupSources []Source) bool {
+	return slices.ContainsFunc(backupSources, func(source Source) bool {
+		return source.Log.Shard == shard && source.Log.Length > 0 && source.Log.RecoveryNumber == c.Cluster.GetRecoveryNumber(shard)
+	})
 }
 
 // planRecovery returns the layout with a recovery of shards. It fails unless all first voters respond, since the creation
@@ -252,6 +259,10 @@ type logCopier struct {
 
 func (copier *logCopier) handleReport(current *task, report *protocol.RecoveryReport) (err error) {
 	if report.Phase == protocol.PhaseCopying && copier.source == nil {
+		if copier.hasServed(current.shard, copier.options.Sources) { // An outdated IsPending has created it again.
+			*copier.abandoned = append(*copier.abandoned, current.shard)
+			return nil
+		}
 		if copier.source, err = copier.selectSource(current.shard, copier.options); err != nil {
 			return err
 		}
