@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -30,6 +31,8 @@ type ConnectionPool struct {
 	handshakeDuration atomic.Int64
 	// roundTrip is the shortest time from a request to its response, or 0 before the first. That reads the layout, which waits for nothing.
 	roundTrip atomic.Int64
+	// hostRoundTrips has a roundTrip, as an *atomic.Int64, for the host of each URL.
+	hostRoundTrips sync.Map
 }
 
 // transportSet is immutable.
@@ -87,7 +90,7 @@ func (pool *ConnectionPool) sendRequest(request *http.Request) (*http.Response, 
 	case strings.HasSuffix(path, batchPath):
 		sender.Transport = transports.batches
 	}
-	return sender.Do(request.WithContext(pool.measureRoundTrip(pool.measureHandshakes(request.Context()))))
+	return sender.Do(request.WithContext(pool.measureRoundTrip(pool.measureHandshakes(request.Context()), request.URL.Host)))
 }
 
 func (pool *ConnectionPool) measureHandshakes(ctx context.Context) context.Context {
@@ -102,23 +105,35 @@ func (pool *ConnectionPool) measureHandshakes(ctx context.Context) context.Conte
 	})
 }
 
-func (pool *ConnectionPool) measureRoundTrip(ctx context.Context) context.Context {
+func (pool *ConnectionPool) measureRoundTrip(ctx context.Context, host string) context.Context {
 	var connectedAt atomic.Int64
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { connectedAt.Store(int64(readClock())) },
 		GotFirstResponseByte: func() {
 			// A concurrent sample can overwrite a shorter one, which the next response corrects.
-			if sample, shortest := int64(readClock())-connectedAt.Load(), pool.roundTrip.Load(); shortest == 0 || sample < shortest {
-				pool.roundTrip.Store(max(sample, 1))
+			sample := int64(readClock()) - connectedAt.Load()
+			for _, roundTrip := range []*atomic.Int64{&pool.roundTrip, pool.getHostRoundTrip(host)} {
+				if shortest := roundTrip.Load(); shortest == 0 || sample < shortest {
+					roundTrip.Store(max(sample, 1))
+				}
 			}
 		},
 	})
 }
 
+func (pool *ConnectionPool) getHostRoundTrip(host string) *atomic.Int64 {
+	roundTrip, _ := pool.hostRoundTrips.LoadOrStore(host, new(atomic.Int64))
+	return roundTrip.(*atomic.Int64) //nolint:forcetypeassert // No other type is stored.
+}
+
 // scaleTimeout raises timeout to twice the round trip. A shorter one would fail the first attempt of every call to a distant
 // node, which masks a refusal of the second.
 func (pool *ConnectionPool) scaleTimeout(timeout time.Duration) time.Duration {
-	return max(timeout, min(2*time.Duration(pool.roundTrip.Load()), maxResponseTimeout))
+	return scaleByRoundTrip(timeout, &pool.roundTrip)
+}
+
+func scaleByRoundTrip(timeout time.Duration, roundTrip *atomic.Int64) time.Duration {
+	return max(timeout, min(2*time.Duration(roundTrip.Load()), maxResponseTimeout))
 }
 
 // SetTLS applies config to every later connection, streams included. Open streams and calls in progress continue.

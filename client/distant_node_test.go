@@ -4,6 +4,9 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // delayedWriter delivers each write after delay, in order.
@@ -69,5 +73,39 @@ func TestRefusalsOfADistantNodeAreNotMasked(t *testing.T) {
 	}
 	if _, err := distant.Grant(makeContext(t), client.GrantRequest{ID: "a", Pool: "show", Quantity: 1}); !errors.Is(err, client.ErrPoolNotFound) {
 		t.Errorf("Grant: got err=%v, expected ErrPoolNotFound", err)
+	}
+}
+
+func TestRefusalsAreNotMaskedAfterAFailoverToADistantNode(t *testing.T) {
+	t.Parallel()
+	checkRefusalsAfterFailover(t, 850*time.Millisecond, "a", "b")
+}
+
+// See journal/bug-probe-cancels-distant-call.md.
+func TestKnownBugFirstRefusalOfAVeryDistantNodeIsMasked(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected ErrPoolNotFound", func(t *testing.T) { checkRefusalsAfterFailover(t, 2*time.Second, "a") })
+}
+
+func checkRefusalsAfterFailover(t *testing.T, roundTrip time.Duration, ids ...string) {
+	fixture := startServers(t, apitest.NewCluster(1, "fra"), noNode, func(topology.NodeID, protocol.Request) protocol.Response {
+		return protocol.Response{Code: protocol.CodePoolNotFound}
+	})
+	address := fixture.cluster.GetNode(0).ClientAddress
+	// Without idle connections, the first attempt after the close cannot have been sent.
+	near := httptest.NewUnstartedServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address}))
+	near.Config.SetKeepAlivesEnabled(false)
+	near.Start()
+	defer near.Close()
+	connected, err := client.Connect(makeContext(t), client.Config{Endpoints: []string{near.URL, startDelayProxy(t, address, roundTrip)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connected.Close()
+	near.Listener.Close()
+	for _, id := range ids {
+		if _, err := connected.AdjustPool(makeContext(t), client.Adjustment{ID: id, Pool: "show", Delta: -1}); !errors.Is(err, client.ErrPoolNotFound) {
+			t.Errorf("id=%q: got err=%v, expected ErrPoolNotFound", id, err)
+		}
 	}
 }

@@ -43,7 +43,7 @@ func (client *Client) startProbes(ctx context.Context, baseURL string, waitTime 
 // failovers until the next read of the layout.
 func (client *Client) verifyRoundTrip() {
 	if timeout := client.connections.scaleTimeout(minResponseTimeout); timeout > minResponseTimeout {
-		_ = client.probeNode(client.connections.measureRoundTrip(client.lifetime), client.httpTarget.Load().url, timeout) // The first sample remains.
+		_ = client.probeNode(client.lifetime, client.httpTarget.Load().url, timeout) // The first sample remains.
 	}
 }
 
@@ -56,7 +56,13 @@ func (client *Client) shareProbe(baseURL string, timeout time.Duration) error {
 
 // probeNode accepts a response of any status. timeout applies to each round trip, of which a new connection needs three.
 func (client *Client) probeNode(ctx context.Context, baseURL string, timeout time.Duration) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+	request, err := client.makeRequest(ctx, http.MethodHead, baseURL+"/healthz", nil, nil)
+	if err != nil {
+		return err
+	}
+	// After a failover, the node can be far more distant than the nearest.
+	timeout = scaleByRoundTrip(timeout, client.connections.getHostRoundTrip(request.URL.Host))
+	ctx, cancel := context.WithCancelCause(client.connections.measureRoundTrip(request.Context(), request.URL.Host))
 	defer cancel(nil)
 	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
@@ -65,11 +71,7 @@ func (client *Client) probeNode(ctx context.Context, baseURL string, timeout tim
 		ConnectDone:      func(string, string, error) { timer.Reset(handshakeTimeout) },
 		TLSHandshakeDone: func(tls.ConnectionState, error) { timer.Reset(timeout) },
 	})
-	request, err := client.makeRequest(ctx, http.MethodHead, baseURL+"/healthz", nil, nil)
-	if err != nil {
-		return err
-	}
-	response, err := client.connections.current.Load().probes.RoundTrip(request)
+	response, err := client.connections.current.Load().probes.RoundTrip(request.WithContext(ctx))
 	if err != nil {
 		return err
 	}

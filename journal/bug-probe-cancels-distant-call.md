@@ -18,7 +18,7 @@ The allowance is now at most twice the timeout, and abandoned dials do not count
 
 **Symptom.** A pool call was still repeated, and its refusal masked. The new test showed the same for the first grant on a stream, whose timeout starts at 250 ms.
 
-**Fix.** Both timeouts are at least twice the shortest response time of any HTTP call. A client reads the layout first, so it always has one. It is the nearest node's, so a failover to a far more distant one can still cost a retry.
+**Fix.** Both timeouts are at least twice the shortest response time of any HTTP call. A client reads the layout first, so it always has one.
 
 **Cost.** Beyond a round trip of 250 ms, a paused node is noticed after twice that.
 
@@ -28,3 +28,16 @@ The allowance is now at most twice the timeout, and abandoned dials do not count
 
 A second model reviewed that fix, and paused a node for 0.9 s while a client connected. A grant at a leader that was paused next took 1.85 s instead of 0.33 s, because the only sample stood until the next read of the layout.
 A first sample that would raise a timeout is now followed by a probe, and the grant takes 0.32 s. `TestOneSlowResponseIsNotTakenForTheRoundTrip` fails without that.
+
+## A failover from a near node
+
+**Symptom.** The shortest response time was the nearest node's. After a failover to a distant one, each pool call was cancelled once, and its refusal masked.
+
+**Fix.** A probe's timeout is also at least twice the shortest response time of its own host, which probes measure too.
+
+**Cost.** If a host's only sample was slow, its pause is noticed later, until its next response.
+
+**Limit.** A node that has never responded cannot be told from a paused one. The call that fails over has a doubled timeout of 1 s, so only a longer round trip masks that one refusal.
+A stream's first timeout still depends on the nearest node alone.
+
+**Test.** `TestRefusalsAreNotMaskedAfterAFailoverToADistantNode` failed before. `TestKnownBugFirstRefusalOfAVeryDistantNodeIsMasked` shows the limit.
