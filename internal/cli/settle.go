@@ -75,10 +75,14 @@ func readRecordedCalls(path string, file *config.File, options *disaster.SettleO
 		if len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
-		switch call, err := httpapi.ParseRecordedCall(line, file.Cluster); {
-		case err != nil:
+		call, err := httpapi.ParseRecordedCall(line, file.Cluster)
+		if err != nil {
 			return fmt.Errorf("%s:%d: %w", path, index+1, err)
-		case call.HasEffect:
+		}
+		if call.RefusedRequest != nil {
+			options.RefusedRequests = append(options.RefusedRequests, *call.RefusedRequest)
+		}
+		if call.HasEffect {
 			options.Calls = append(options.Calls, disaster.RecordedCall{ImportedCall: call.ImportedCall, LineNumber: index + 1, PossibleChannels: listPossibleChannels(tokens, &call)})
 		}
 	}

@@ -117,6 +117,9 @@ func (current *importer) applyEdits() (err error) {
 		if err = current.skipCallsOnClosedID(); err != nil {
 			return err
 		}
+		if err = current.skipAnsweredAttempts(); err != nil {
+			return err
+		}
 		if err = current.applyLostCalls(); err != nil {
 			return err
 		}

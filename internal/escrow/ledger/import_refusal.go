@@ -65,6 +65,32 @@ func (current *importer) skipCallsOnClosedID() error {
 	return err
 }
 
+// skipAnsweredAttempts keeps from the record an unanswered write whose result is known from another line or from a saved refusal.
+// After a scoped closure, only a result that has returned units is certain to be the grant's.
+func (current *importer) skipAnsweredAttempts() error {
+	calls, isAnswered := current.imported.Calls, map[string]bool{}
+	if !slices.ContainsFunc(calls, func(call protocol.ImportedCall) bool { return call.IsUncertain() }) {
+		return nil
+	}
+	for index := range calls {
+		// An attempt of a cancel shows that the hold can have ended before the line of its response.
+		if call := &calls[index]; call.Request.Operation != protocol.OperationCancel && (call.IsSuccess() || call.IsSoldOut()) &&
+			(!current.hasScopedClosure || !isOptionalRelease(call)) {
+			isAnswered[GetRefusalKey(&call.Request)] = true
+		}
+	}
+	for index := range calls {
+		if call := &calls[index]; call.IsUncertain() && !current.isApplied[index] {
+			refusal, _, err := current.GetRefusal(&call.Request)
+			if err != nil {
+				return err
+			}
+			current.isApplied[index] = refusal.Code != 0 || isAnswered[GetRefusalKey(&call.Request)]
+		}
+	}
+	return nil
+}
+
 // importBareMint restores the claim of a raise whose parameters are unknown. A repeat of the raise then finds the mint, and
 // neither a cancel nor a grant can take the id.
 func (current *importer) importBareMint(mint *protocol.Request) (isAdded bool, err error) {

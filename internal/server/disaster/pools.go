@@ -21,6 +21,8 @@ type poolSum struct {
 	importedUnits int64
 	// deletionLine is that of the file's first acknowledged deletion, or 0.
 	deletionLine int
+	// hasUncertainDeletion says that the file lists one without a response.
+	hasUncertainDeletion bool
 	// hasLostSaleCall says that originSale lacks a call that the file lists as a success.
 	hasLostSaleCall bool
 	originSale      *protocol.Sale
@@ -121,12 +123,12 @@ func (s *settlement) addRecordedPools() error {
 
 // addProvenDeletions applies an unanswered deletion if the last later response about its pool is pool_not_found.
 func (s *settlement) addProvenDeletions() {
-	isAttempted, proofLines := map[string]bool{}, map[string]int{}
+	proofLines := map[string]int{}
 	for index := range s.options.Calls {
 		switch call, request := &s.options.Calls[index], &s.options.Calls[index].Request; {
 		case request.Operation == protocol.OperationDeletePool && call.IsUncertain():
-			isAttempted[request.Pool] = true
-		case request.Operation == protocol.OperationDeletePool && !call.IsSuccess() && isAttempted[request.Pool]:
+			s.getPool(request.Pool).hasUncertainDeletion = true
+		case request.Operation == protocol.OperationDeletePool && !call.IsSuccess() && s.getPool(request.Pool).hasUncertainDeletion:
 			proofLines[request.Pool] = cmp.Or(proofLines[request.Pool], call.LineNumber)
 		case request.Operation == protocol.OperationCreatePool || call.IsSuccess() && call.IsDecision() && !request.IsChoice():
 			for _, item := range request.ListItems() { // The pool was absent only before its creation.

@@ -21,6 +21,8 @@ type SettleOptions struct {
 	IsDryRun    bool
 	// SharedScopes is as in protocol.Import.
 	SharedScopes []protocol.GrantScope
+	// RefusedRequests have got a refusal that holds for each of their attempts, so an unanswered one has had no effect.
+	RefusedRequests []protocol.Request
 	// AnnounceFinalization, unless it is nil, is called before the cluster version is raised, since a later step can fail. A dry run calls it too.
 	AnnounceFinalization func()
 }
@@ -87,6 +89,7 @@ func (s *settlement) findFrozenHome(id string) (home topology.ShardID, isFrozen 
 
 // Settle ends the quarantine of every pool. It changes nothing until a dry run has found no conflict and no deficit.
 func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
+	options.Calls = omitRefusedAttempts(options.Calls, options.RefusedRequests)
 	s := &settlement{Coordinator: c, options: options, hasPendingWrite: map[string]bool{}, startedAtMillis: math.MaxInt64}
 	if err := s.findFrozenShards(); err != nil || len(s.frozenShards) == 0 {
 		return s.result, err

@@ -28,13 +28,23 @@ type RecordedLine struct {
 	HasEffect bool
 	// OmitsChannel is set for a grant without that member, to which its token may have added one.
 	OmitsChannel bool
+	// RefusedRequest is set if the response shows that no attempt of the request has taken effect.
+	RefusedRequest *protocol.Request
 }
 
 // ParseRecordedCall parses one line.
 func ParseRecordedCall(text []byte, cluster *topology.Cluster) (line RecordedLine, err error) {
-	if isInvalidRequest(text) {
+	code := readResponseCode(text)
+	if slices.ContainsFunc(undeliveredProblems, func(known *Problem) bool { return known.code == code }) {
 		return line, nil
 	}
+	if line, err = parseRecordedLine(text, code, cluster); err != nil && code == problemInvalidRequest.code { // A node has rejected it too.
+		return RecordedLine{}, nil
+	}
+	return line, err
+}
+
+func parseRecordedLine(text []byte, code string, cluster *topology.Cluster) (line RecordedLine, err error) {
 	var decoder bodyDecoder
 	var item object
 	decoder.parseBody(text, &item)
@@ -52,6 +62,9 @@ func ParseRecordedCall(text []byte, cluster *topology.Cluster) (line RecordedLin
 	}
 	if item.hasField(fieldResponse) {
 		line.Response, line.HasEffect, err = parseRecordedResponse(item.takeValue(fieldResponse), line.Request.Operation)
+	}
+	if isRefusalOfAllAttempts(code, &line.Request, cluster) {
+		line.RefusedRequest = new(line.Request)
 	}
 	if line.Response != nil && (line.Response.Code == protocol.CodePoolNotFound || line.Response.Code == protocol.CodePoolDeleted) {
 		line.convertToDeletion()
@@ -74,15 +87,35 @@ func (line *RecordedLine) convertToDeletion() {
 	line.Request = protocol.Request{Operation: protocol.OperationDeletePool, Pool: pool}
 }
 
-// isInvalidRequest reports whether a node has rejected the line's request, which then need not be valid here either.
-func isInvalidRequest(text []byte) bool {
+// isRefusalOfAllAttempts omits sold_out, which is an outcome, pool_closed, which is not saved, and cancelled and grant_not_found,
+// which can hold for the token's scope alone.
+func isRefusalOfAllAttempts(code string, request *protocol.Request, cluster *topology.Cluster) bool {
+	switch {
+	case request.Operation == protocol.OperationCreatePool:
+		return code == refusals[protocol.CodePoolExists].problem.code
+	case request.ID == "":
+		return false
+	case code == problemInvalidRequest.code: // The durability can differ between attempts.
+		return !request.IsRemote || len(cluster.Sites) > 1
+	default:
+		return slices.ContainsFunc([]protocol.Code{
+			protocol.CodeIDConflict, protocol.CodeReleaseExceedsGrant, protocol.CodePoolNotFound,
+			protocol.CodeHeld, protocol.CodeConfirmed, protocol.CodeExpired, protocol.CodeReleased,
+		}, func(refusalCode protocol.Code) bool { return refusals[refusalCode].problem.code == code })
+	}
+}
+
+// readResponseCode accepts a line whose request is invalid. It returns "" for a line without a refusal.
+func readResponseCode(text []byte) string {
 	var line struct {
 		Response struct {
 			Code string `json:"code"`
 		} `json:"response"`
 	}
-	return bytes.Contains(text, []byte(`"code"`)) && json.Unmarshal(text, &line, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) == nil &&
-		(line.Response.Code == problemInvalidRequest.code || slices.ContainsFunc(undeliveredProblems, func(known *Problem) bool { return known.code == line.Response.Code }))
+	if !bytes.Contains(text, []byte(`"code"`)) || json.Unmarshal(text, &line, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) != nil {
+		return ""
+	}
+	return line.Response.Code
 }
 
 func parseRecordedRequest(item *object, cluster *topology.Cluster) (request protocol.Request, err error) {

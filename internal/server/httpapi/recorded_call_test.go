@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 
@@ -70,6 +71,43 @@ func TestRecordedReadKeepsItsRefusal(t *testing.T) {
 		text := `{"op":"grant","id":"a","pool":"show","quantity":2,"response":{"id":"a","pool":"show","quantity":2,"outcome":"` + outcome + `","state":"none","remaining":0}}`
 		if line, err := ParseRecordedCall([]byte(text), &topology.Cluster{}); err != nil || line.Response.Code != expected {
 			t.Errorf("outcome=%s has response=%+v and err=%v, expected code=%d", outcome, line.Response, err, expected)
+		}
+	}
+}
+
+func TestRecordedRefusalHoldsForAllAttempts(t *testing.T) {
+	const (
+		grant    = `"op":"grant","id":"a","pool":"show","quantity":2`
+		release  = `"op":"release","grant_id":"a","id":"b","pool":"show","quantity":2`
+		removal  = `"op":"amend","grant_id":"a","id":"b","remove":[{"pool":"show","quantity":2}]`
+		creation = `"op":"create","pool":"show","limit":5`
+	)
+	cluster := &topology.Cluster{Sites: []topology.Site{{Name: "fra"}}}
+	for _, test := range []struct {
+		request, code string
+		isRefused     bool
+	}{
+		{grant, "id_conflict", true},
+		{grant, "pool_not_found", true},
+		{grant, "pool_closed", false},
+		{grant, "cancelled", false},
+		{release, "release_exceeds_grant", true},
+		{release, "invalid_request", true},
+		{release + `,"durability":"remote"`, "invalid_request", false},
+		{release + `,"seat":7`, "invalid_request", false},
+		{release, "forbidden", false},
+		{release, "unavailable", false},
+		{removal, "held", true},
+		{removal, "confirmed", true},
+		{`"op":"cancel","grant_id":"a","if_state":"held"`, "confirmed", true},
+		{creation, "pool_exists", true},
+		{creation, "pool_not_found", false},
+		{`"op":"delete","pool":"show"`, "pool_not_found", false},
+	} {
+		attempt, _ := ParseRecordedCall([]byte("{"+test.request+"}"), cluster)
+		line, err := ParseRecordedCall([]byte("{"+test.request+`,"response":{"code":"`+test.code+`"}}`), cluster)
+		if err != nil || (line.RefusedRequest != nil) != test.isRefused || test.isRefused && !reflect.DeepEqual(*line.RefusedRequest, attempt.Request) {
+			t.Errorf("refusedRequest=%+v and err=%v, expected %+v", line.RefusedRequest, err, test)
 		}
 	}
 }

@@ -44,3 +44,58 @@ func TestEmptyReleaseThatIsListedBeforeItsCancelProvesNoExpiry(t *testing.T) {
 	scenario.settle(makeFile(holdLine, releaseLine, cancelLine))
 	scenario.expectCode(protocol.CodeCancelled, lostSite, protocol.Request{Operation: protocol.OperationConfirm, ID: hold.ID})
 }
+
+func TestSettlementSkipsAnAttemptWhoseRetryTookNoUnits(t *testing.T) {
+	t.Parallel()
+	for _, isInherited := range []bool{false, true} {
+		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
+		scenario.createPoolAt(0, "friday", 10)
+		id := scenario.MakeID(0)
+		scenario.expectCode(protocol.CodeOK, 0, makeCart(id, 0, 2, "friday", showPool))
+		if scenario.RunFor(witnessDelay); !isInherited {
+			scenario.dropCopyMessages(0)
+		}
+		makeItemRelease := func(releaseID string, quantity int64) protocol.Request {
+			return protocol.Request{Operation: protocol.OperationRelease, ID: id, ReleaseID: releaseID, Pool: "friday", Quantity: quantity}
+		}
+		lines := []disaster.RecordedCall{scenario.recordWrite(0, makeItemRelease("first", 0))}
+		lines = append(lines, makeUnansweredCall(makeItemRelease("empty", 0)), scenario.recordWrite(0, makeItemRelease("empty", 0)))
+		refused := []protocol.Request{makeItemRelease("excess", 1), makeAmendment(id, "removal", map[string]int64{"friday": -1})}
+		for _, request := range refused {
+			scenario.expectCode(protocol.CodeReleaseExceedsGrant, 0, request)
+			lines = append(lines, makeUnansweredCall(request))
+		}
+		options := makeFile(append(lines, scenario.recordWrite(0, makeAmendment(id, "addition", map[string]int64{"friday": 3})))...)
+		if !isInherited {
+			options.RefusedRequests = refused
+		}
+		scenario.RunFor(witnessDelay)
+		scenario.network.observePacket = nil
+		scenario.replaceSite(0)
+		scenario.settle(options)
+		scenario.expectOrder(id, protocol.StateConfirmed, 5)
+	}
+}
+
+func TestSettlementSkipsAnUnansweredGrantOfADecidedID(t *testing.T) {
+	scenario, id, _ := newFridayOrder(t, 2)
+	scenario.replaceSite(0)
+	attempt, confirm := makeUnansweredCall(makeGrant(id, 3)), makeLine(protocol.Request{Operation: protocol.OperationConfirm, ID: id}, nil)
+	// After a lost deletion, the attempt can have succeeded.
+	scenario.expectRefusedSettlement(makeFile(makeUnansweredCall(makeForcedDeletion("friday")), attempt, confirm), "other parameters")
+	scenario.settle(makeFile(attempt, makeUnansweredCall(makePoolGrant(id, "friday", 3)), confirm))
+	scenario.expectOrder(id, protocol.StateConfirmed, 2)
+}
+
+func TestSettlementSkipsARefusedCreation(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+	scenario.RunFor(witnessDelay)
+	scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
+	refused := protocol.Request{Operation: protocol.OperationCreatePool, Pool: "friday", Quantity: 100}
+	accepted := protocol.Request{Operation: protocol.OperationCreatePool, Pool: "friday", Quantity: 10}
+	options := makeFile(makeUnansweredCall(refused), makeUnansweredCall(accepted), makeLine(makePoolGrant("order-1", "friday", 2), nil))
+	options.RefusedRequests = []protocol.Request{refused}
+	scenario.settle(options)
+	scenario.require(scenario.GetTotals("friday").Limit == 10, "limit=%d, expected 10", scenario.GetTotals("friday").Limit)
+}

@@ -1,0 +1,26 @@
+# A settlement applied an attempt whose retry had taken no units
+
+A model that tested the clients found it with a fuzzer whose file had one line per attempt.
+
+## Symptom
+
+The file listed a release or a removal as `unavailable`, and then its retry with a `422` or `"released": 0`. A later amendment added units to the item. The settlement applied the attempt after that amendment, and 11 of 10 units were sold. That happened even if the shard had inherited the `422`.
+
+An unanswered grant request with other parameters than the id's record made the command refuse a true file. Of two unanswered creations of a pool, the one whose retry got `pool_exists` could set the limit.
+
+## Cause
+
+The parser dropped a refusal that is no outcome, so nothing showed that the attempt had been answered. The import did not read the saved refusals. And to explain an empty release, it looked for an unanswered release before it, and found the attempt of the same call.
+
+## Fix
+
+The command drops every unanswered line whose request has a refusal that holds for all attempts, in any order of the lines. The shard skips one for which it has a saved refusal, or a line with a result.
+The second rule is in the shard because only that knows whether an empty release can be another scope's. For that reason `cancelled` and `grant_not_found` drop no attempt either.
+
+The command also drops the unanswered grants of an id whose record has a pool that no listed deletion can have removed. Skipping every mismatch was rejected: after an unanswered deletion, the attempt can be the grant that a bare confirm belongs to.
+
+Cost: one more request for the ids that have an unanswered grant.
+
+## Test
+
+`TestSettlementSkipsAnAttemptWhoseRetryTookNoUnits`, `TestSettlementSkipsAnUnansweredGrantOfADecidedID`, `TestSettlementSkipsARefusedCreation`, `TestRecordedRefusalHoldsForAllAttempts`, `TestSettlementReproducesRandomOrdersWithRetries`.
