@@ -63,4 +63,4 @@ That is 13 and 6 of 64 seeds, so CI notices only a tripling. A sweep of 1,000 pe
 
 With 0 to 500 ms per write on every disk, a drain needs two or three elections in 6 of 100 seeds, and the shard had no leader for 2.3 to 3.5 s in the four that were traced. With even disks it needs one in all 100.
 The probable cause is that a candidate derives its timeout from its own last two flushes, which say little about the voter's next ones. Taking the last flush instead of the shorter one left 4 of 100, and was dropped.
-A timeout for the worst flush would delay every failover after one stall. `TestKnownBugDrainOnErraticDisksRepeatsTheElection` is expected to fail.
+A timeout for the worst flush would delay every failover after one stall. [A later fix](bug-drain-on-erratic-disks.md) takes the second longest of eight.

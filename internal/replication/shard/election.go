@@ -69,7 +69,7 @@ func (r *replica) recordLeaderContact(leader group.MemberID) {
 
 // resetElectionTimer waits for a full timeout.
 func (r *replica) resetElectionTimer() {
-	r.setElectionTimer(r.getElectionTimeout(r.manager.log.sustainedFlushDuration))
+	r.setElectionTimer(r.getElectionTimeout(r.manager.log.getSustainedFlushDuration()))
 }
 
 // getElectionTimeout includes the backoff, which lets an election finish on disks that need longer than
@@ -91,7 +91,7 @@ func (r *replica) cancelBackoff() {
 }
 
 func (r *replica) isBackingOff() bool {
-	return r.getElectionTimeout(r.manager.log.sustainedFlushDuration) > electionTimeout
+	return r.getElectionTimeout(r.manager.log.getSustainedFlushDuration()) > electionTimeout
 }
 
 // repeatVoteRequests keeps a lost request or vote from costing the whole backoff. The term must be durable.

@@ -85,12 +85,21 @@ func TestDrainedLeaderWaitsForTheFlushesOfItsSuccessor(t *testing.T) {
 	checkDrainOnSlowDisks(t, 1, 400*time.Millisecond, 420*time.Millisecond)
 }
 
-// About one seed in 17 shows it. See journal/loosened-checks.md.
+// With these seeds, one of the last two flushes before the hand-over is much shorter than the next ones.
+func TestDrainOnErraticDisksNeedsOneElection(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{16, 37, 75, 78} {
+		checkDrainOnSlowDisks(t, seed, 0, 500*time.Millisecond)
+	}
+}
+
+// About one seed in 500 shows it, and firstSeed is the lowest. See journal/bug-drain-on-erratic-disks.md.
 func TestKnownBugDrainOnErraticDisksRepeatsTheElection(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "hasNewLeader=true, expected 1", func(t *testing.T) {
-		for seed := range uint64(200) {
-			checkDrainOnSlowDisks(t, seed, 0, 500*time.Millisecond)
+		const firstSeed = 84
+		for offset := range uint64(3000) {
+			checkDrainOnSlowDisks(t, firstSeed+offset, 0, 500*time.Millisecond)
 		}
 	})
 }

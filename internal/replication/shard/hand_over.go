@@ -85,7 +85,7 @@ func (s *supervisor) resetHandOverTimer() {
 	s.handOverDeadline = r.manager.clock + handOverTimeout + 2*min(s.commits.summary.UpperQuartile, handOverTimeout)
 	// A return to the preferred node starts only while commits are fast, so a slow flush is then out of date.
 	if s.handOverTarget.GetNode() != r.getPreferredLeader() || r.manager.isDrained(r.id.GetNode()) {
-		s.handOverDeadline += r.getElectionTimeout(r.manager.log.flushDuration) - electionTimeout
+		s.handOverDeadline += r.getElectionTimeout(max(r.manager.log.flushDuration, r.manager.log.getSustainedFlushDuration())) - electionTimeout
 	}
 	s.nextHandOver = s.handOverDeadline + stableTicks*tickInterval
 }

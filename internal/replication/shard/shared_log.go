@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/replication/group"
@@ -33,8 +34,8 @@ type sharedLog struct {
 	syncCount uint64
 	// flushDuration is that of the last flush. It estimates a peer's, for the timeouts that await one.
 	flushDuration time.Duration
-	// sustainedFlushDuration is the shorter of the last two, so that one stall of this disk delays no election.
-	sustainedFlushDuration time.Duration
+	// recentFlushDurations ends with flushDuration.
+	recentFlushDurations [8]time.Duration
 
 	// checkpointOffset and checkpointTime are appendedOffset and ReplicaManager.clock when the last checkpoint round began.
 	checkpointOffset int
@@ -103,10 +104,19 @@ func (m *ReplicaManager) measureFlush() {
 	}
 	if m.log.hasProgressed {
 		duration := m.clock - m.log.progressTime
-		m.log.flushDuration, m.log.sustainedFlushDuration = duration, min(duration, m.log.flushDuration)
+		recent := m.log.recentFlushDurations[:]
+		copy(recent, recent[1:])
+		m.log.flushDuration, recent[len(recent)-1] = duration, duration
 		m.log.pacer.recordLatency(duration)
 		m.log.progressTime, m.log.hasProgressed = m.clock, false
 	}
+}
+
+// getSustainedFlushDuration returns the second longest of the recent flushes, so that one stall of this disk delays no election.
+func (l *sharedLog) getSustainedFlushDuration() time.Duration {
+	durations := l.recentFlushDurations
+	slices.Sort(durations[:])
+	return durations[len(durations)-2]
 }
 
 // appendRecord returns the offset after record.
