@@ -15,3 +15,21 @@ The window now starts at its minimum, which was 32 KiB. The same case then had n
 **Tests.** `TestCopyCatchUpLeavesANarrowLinkUsable` and `TestFirstChunkLeavesAVeryNarrowLinkUsable`.
 
 A second model reviewed the fix by reading it, and saw its test fail without the smaller window.
+
+## Every shard behind at once
+
+The tests above have one shard with a backlog. With all of them, the minimum windows add up, and each session takes the others' first chunks for its own shortest round trip. The minimum is now 4 KiB.
+These are the failed calls to the other site, of about 100 in 20 s, with nine shards in the simulator. Three shards gave similar figures. It was not repeated on real processes.
+
+| Link, KiB/s per shard | Minimum of 16 KiB | 16 KiB at first, then down to 4 KiB | 4 KiB (built) | 2 KiB |
+| --- | --- | --- | --- | --- |
+| 48 | 0 | 0 | 0 | 0 |
+| 16 | 16 | 16 | 0 | 0 |
+| 8 | 56 | 55 | 11 | 0 |
+
+**Cost.** A new session needs two more round trips to reach any size, which a burst of remotely durable writes can notice. Each further halving would add another, so 2 KiB was not chosen.
+
+**Still open.** Any fixed minimum fills some link. A window per site would need an exchange among all its leaders. A remotely durable write also waits for the whole backlog: a recovery can use only a prefix of the log,
+so a copy of that write alone would not make it durable (`TestKnownBugRemotelyDurableWriteFailsWhileALogIsResent`).
+
+**Tests.** `TestCatchUpOfEveryShardLeavesANarrowLinkUsable` fails without the fix. `TestKnownBugMinimumCopyWindowsFillTheNarrowestLinks` is expected to fail.

@@ -3,8 +3,9 @@ package offsite
 import "time"
 
 const (
-	// minWindowBytes is also the initial size, so that the first round trip includes little queueing of its own.
-	minWindowBytes = 16 << 10
+	// minWindowBytes is also the initial size, so that the first round trip includes little queueing of its own. The link's
+	// queue holds that much for every shard that is behind.
+	minWindowBytes = 4 << 10
 	maxWindowBytes = 8 << 20
 	// maxQueueingDelay is far below the silence after which a shard counts as unreachable, and above a holder's usual sync.
 	maxQueueingDelay = 150 * time.Millisecond

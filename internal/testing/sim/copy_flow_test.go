@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
@@ -44,6 +45,34 @@ func TestCopyCatchUpLeavesANarrowLinkUsable(t *testing.T) {
 func TestFirstChunkLeavesAVeryNarrowLinkUsable(t *testing.T) {
 	t.Parallel()
 	checkCatchUp(t, 128<<10, 3000)
+}
+
+// The minimum windows of all shards share the queue.
+func TestCatchUpOfEveryShardLeavesANarrowLinkUsable(t *testing.T) {
+	t.Parallel()
+	checkCallsDuringCatchUp(t, 16<<10)
+}
+
+// See journal/bug-copy-catch-up-fills-link.md.
+func TestKnownBugMinimumCopyWindowsFillTheNarrowestLinks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected a grant during the catch-up", func(t *testing.T) { checkCallsDuringCatchUp(t, 4<<10) })
+}
+
+func checkCallsDuringCatchUp(t *testing.T, bytesPerShardSecond int) {
+	const shardCount = 3
+	scenario := newScenario(t, Config{ShardCounts: []int{shardCount, 3}, HasLongNames: true, SkipsStateChecks: true}, 1_000_000)
+	scenario.RunFor(time.Second)
+	heal := scenario.Partition(scenario.ListSiteNodes(0))
+	scenario.runArrivals(time.Millisecond, 1500*time.Millisecond, func() *Call { return scenario.Submit(0, makeGrant(scenario.MakeID(0), 1), nil) })
+	heal()
+	scenario.limitUplink(shardCount * bytesPerShardSecond)
+	scenario.RunFor(2 * time.Second)
+	for _, call := range scenario.runArrivals(500*time.Millisecond, 15*time.Second, func() *Call {
+		return scenario.Submit(0, makeGrant(scenario.MakeID(1), 1), nil)
+	}) {
+		scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected a grant during the catch-up", call)
+	}
 }
 
 func checkCatchUp(t *testing.T, bytesPerSecond, grantCount int) {
