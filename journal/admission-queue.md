@@ -83,7 +83,7 @@ A pause also spends 1 s of the 1.5 on the try that reached the paused node. Call
 ## Limits
 
 - **A caller without a connection gets no `503`.** Its dial times out, or its connection is closed unread. 12,000 handshakes are about 5 s of a core.
-  A confirm on a new connection shares that fate, since its class is unknown.
+  A confirm on a new connection shares that fate, since its class is unknown (`TestKnownBugConnectionsBeyondTheHandshakeRateGetNoResponse`).
 - The proxy is slower with thousands of open connections than with hundreds. Its profile is flat, which suggests cache misses.
 - The rule on [stale requests](connection-storms.md#the-clients-queue-sustained-itself) remains, because it ends a queue in the client. Its trigger is now a connection's
   wait instead of the CPU's utilization. That, and the longer TLS backlog, were not measured on separate machines.

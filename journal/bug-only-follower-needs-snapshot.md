@@ -48,3 +48,18 @@ checks the bound, and seed 24224 passes on today's code. `TestKnownBugCommitsWai
 **A new leader dropped that log before its first tick.** It learned of an unresponsive follower only at a tick, so the writes that had waited for the election
 pushed the follower's entries out of the cache. The test had passed by its timing: 10 of 30 other instants of the kill needed a snapshot. A leader now tracks
 every member from its election, after which none of the 30 did, and the test tries four.
+
+## An attempt to end the repeated elections
+
+Up to 4 MiB of appends per shard precede the heartbeats of all shards on the link, and a leader steps down after 500 ms without a response. The attempt cut appends and messages from 1 MiB to 64 KiB, and then lowered that window.
+Each cell has the elections, of which one is needed, and the wait for a commit. A lagging shard misses 8 MiB in the simulated site, at 20 Mbit/s.
+
+| Append, window | One shard lags | Three lag | One lags, at 2 Mbit/s |
+| --- | --- | --- | --- |
+| 1 MiB, 4 MiB (built) | 5, 4.4 s | 7, 8.4 s | 26, 35 s |
+| 64 KiB, 4 MiB | 4, 3.6 s | 8, 7.3 s | 7, 35 s |
+| 64 KiB, 1 MiB | 1, 3.6 s | 4, 13.5 s | 20, 35 s |
+| 64 KiB, 256 KiB | 1, 3.7 s | 4, 10.3 s | 45, 35 s |
+
+No fixed size ends them, the transfer itself is most of the wait, and a small window would bound every follower to that much per flush. So it was dropped. A window that follows the delay cannot use acknowledgements, which wait
+for the follower's disk, and the Raft library has no way to change its own. `TestKnownBugCatchUpOnASlowLinkRepeatsTheElection` is expected to fail.

@@ -11,7 +11,7 @@
 **Cost:** None measured.
 
 **Second fix:** The body was still silent for the caller, so a gap between two matches cut the export at a balancer's timeout or the command's `--timeout`. The Go client now asks for the heartbeats too,
-the proxy passes them on to a caller that asks, and each restarts the command's timeout. A plain HTTP caller gets none, so a balancer can still cut its export.
+the proxy passes them on to a caller that asks, and each restarts the command's timeout. A plain HTTP caller gets none, so a balancer can still cut its export (`TestKnownBugPlainExportIsSilentBetweenMatches`).
 
 **Tests:** `TestExportRespondsBeforeItsFirstLine`, and `TestExportContinuesBetweenDistantMatches`, which was an expected failure.
 

@@ -66,4 +66,4 @@ Of 900 random sequences of depth 4 on six layouts, two failed, and both reduce t
 node 2 returns first, is short of the evidence, halts, and is therefore marked. Node 1 was marked before. When node 0 returns, one unmarked log is left.
 
 **Not fixed.** Node 2's disk matches its watermark, so a halt need not mark it. That changes rule 16, and needs `spec/restore.pml` to model directories that return one at a time.
-`TestKnownBugRemedyMarksALaggingDiskBesideAnOldOne` shows the stall.
+`TestKnownBugRemedyMarksALaggingDiskBesideAnOldOne` shows the stall, which [now takes a reboot](fault-sequences.md#a-lagging-disk-in-the-remedy).

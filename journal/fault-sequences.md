@@ -70,3 +70,20 @@ keeps two such disks from electing a lagging log. So the mark stays, but as "may
 1,600 random sequences of depth 4 on four layouts then had six more stalls of that kind, all after a reboot. In three, such as `power-off-2,wipe-0,REBOOT-AND-WIPE-TWO`, the disk halted beside two empty ones.
 Those explain the halt, so it now gets the weaker mark too. In the other three it halted beside restored disks, and nothing tells it from them (`TestKnownBugRemedyMarksALaggingDiskBesideAnOldOne`).
 The weaker mark would end those stalls too, but a vouch in the middle of a remedy would then be accepted for a restored disk. A recovery is slower, and safe.
+
+## Attempts at the two stalls of the remedy
+
+Each attempt ended its stall, broke a safety test, and was dropped.
+
+**The weaker mark for every halt.** `TestKnownBugRemedyMarksALaggingDiskBesideAnOldOne` then passes, and so does `-layouts 4 -short-steps -sequence power-off-2,wipe-1,REBOOT-AND-RESTORE-THREE`. No test of vouches or remedies objected,
+so `TestVouchInTheMiddleOfARemedyIsRefused` is new. It loses an acknowledged grant with that change.
+
+| Correct execution | Faulty execution |
+| --- | --- |
+| A has every commit, B is old, and C lags behind a witnessed commit. After the reboot, B and C halt on their latest directories. A's returns | B and C commit a grant that neither A nor a witness learns of. After the reboot, they halt on backups from before the witnessed commit. A's latest directory returns |
+
+C's lagging directory has the bytes of such a backup, and the reboot has erased its watermark. The order of the starts is no evidence, since machines boot in any order. So no rule can accept the vouch in only the first.
+Whoever sees a site half way through its remedy is the most likely to vouch, and a recovery with its settlement is safe in both.
+
+**No wait for a halted neighbour.** With the failpoint `halted_neighbor_ignored`, the first returned directory catches up, and `TestKnownBugRemedyAfterARestartLeavesTwoOldDisks` passes. But restored directories then sell beside
+a halted shard, in `TestRemedyForAHaltedShardKeepsTheOtherShards`. Nor can the two returned directories serve without catching up: the replaced ones were a quorum, and a grant that only they committed changes no other disk.

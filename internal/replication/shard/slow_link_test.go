@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // limitBandwidth queues what the running process of n sends to target, in order and with the transport's bound.
@@ -80,4 +81,31 @@ func TestVoterIsNotHealthyUntilItHasItsSnapshot(t *testing.T) {
 	if rowCount := follower.manager.findReplica(0).state.rows.CountRows(); rowCount < valueCount {
 		t.Errorf("a healthy voter has rowCount=%d, expected %d", rowCount, valueCount)
 	}
+}
+
+// Heartbeats wait behind the appends. See journal/bug-only-follower-needs-snapshot.md.
+func TestKnownBugCatchUpOnASlowLinkRepeatsTheElection(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "during the catch-up, expected 1", func(t *testing.T) {
+		s := newTestSite(t, 1, newTestCluster(3, 0, 3))
+		s.tuning, s.writeInterval = Tuning{}, 100*time.Millisecond
+		s.model.isDivergenceAllowed = true // Skips a hash of all rows at each entry.
+		s.startAll()
+		s.requireSteadyState(5 * time.Second)
+		leader, follower := s.nodes[0], s.nodes[2]
+		follower.kill()
+		for index := range 256 {
+			s.writeToFirstShard(func(l *Leadership) { l.PutRecord(fmt.Sprint("hold-", index), make([]byte, 32<<10)) })
+		}
+		s.runFor(time.Second)
+		leader.limitBandwidth(follower.id, 20_000_000/8)
+		follower.start()
+		s.nodes[1].kill()
+		before := s.countElections()
+		s.runFor(tickInterval) // Lets the acknowledgements of node 1 arrive.
+		s.waitForCommit(20*time.Second, 0)
+		if count := s.countElections() - before; count > 1 { // Shard 1 has lost its leader.
+			t.Fatalf("electionCount=%d during the catch-up, expected 1", count)
+		}
+	})
 }

@@ -172,6 +172,18 @@ func TestStandingQueueIsKeptShort(t *testing.T) {
 	})
 }
 
+// A request's class is unknown before its handshake, so a confirm is among them. See journal/admission-queue.md.
+func TestKnownBugConnectionsBeyondTheHandshakeRateGetNoResponse(t *testing.T) {
+	knownbug.ExpectFailure(t, "without a response", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			listener, source := newFloodedListener(newTestPacer(), time.Second/(4*emulatedHandshakeRate))
+			if measureAccepts(t, listener, 2*emulatedHandshakeRate); source.closedCount > 0 {
+				t.Errorf("the listener closed closedCount=%d connections without a response", source.closedCount)
+			}
+		})
+	})
+}
+
 func TestStallOfAnIdleListenerClosesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener, source := newFloodedListener(newTestPacer(), time.Minute)
