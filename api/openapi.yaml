@@ -1234,7 +1234,7 @@ components:
               leader: {type: string, description: The last leader that this node has heard of.}
               term: {type: integer, description: 0 if the node has heard of no leader; leader is then the preferred node.}
               leader_missing: {type: boolean, description: "This node's replica knows no leader, or the shard has ignored this node for about 1 s."}
-              low_space: {type: boolean, description: "Present if the shard is in this node's site, and refuses new holds for lack of disk space. New ids should avoid it."}
+              low_space: {type: boolean, description: "Present if the shard refuses new holds for lack of disk space. New ids should avoid it. It can be missing for a shard of another site."}
               map_version: {type: integer, description: "The version of the cluster map that added the shard, if any. Hashed ids use the shards that have the version of their site's shard 0."}
               incarnation: {type: integer, description: "The number of the shard's last recovery, if any. Ids that begin with @SITE/INDEX.INCARNATION: need no settlement."}
         links:

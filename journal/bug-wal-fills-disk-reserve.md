@@ -9,7 +9,7 @@
 **Fix.** A new segment takes at most a sixteenth of the free space. Without headroom, a checkpoint is due once the frames take an eighth of it, within 1 to 8 MiB.
 Whatever still fills the disk now [pauses the replicas](bug-full-voter-exits.md).
 
-**Cost.** More checkpoints below 64 MiB of free space. The rows of other sites' pools still use the reserve: dropping their transfers would strand the units.
+**Cost.** More checkpoints below 64 MiB of free space. The rows of other sites' pools [got a limit later](bug-remote-pools-use-disk-reserve.md).
 
 **Test.** `TestRewrittenRowsDoNotExhaustTheReserve`.
 

@@ -93,6 +93,8 @@ type leader struct {
 	copySender        *offsite.Sender
 	remoteCalls       remoteCalls
 	nextSpaceNoticeAt time.Duration
+	// remotePeers are the shards of other sites that have sent a transfer in this term.
+	remotePeers []topology.ShardID
 }
 
 // New opens a node's state.
@@ -180,6 +182,7 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 		}
 		engine.directory.handleEnvelope(from, envelope)
 		if leader := engine.findLeader(envelope.To); leader != nil {
+			leader.recordRemotePeer(envelope)
 			leader.Receive(now, envelope)
 		} else {
 			engine.directory.sendNotice(from, envelope.To)

@@ -1,13 +1,15 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// An id is bound to its shard, so a node must know which shards refuse new ids before it makes one.
+// An id is bound to its shard, so a node must know which shards refuse new ids before it makes one. So must a pool's
+// origin, because its brokers store the pool at every space level.
 const (
 	lowSpaceNoticeInterval = time.Second
 	// lowSpaceNoticeLifetime covers a lost notice. No message reports the end of a shortage.
@@ -26,11 +28,24 @@ func (engine *Engine) announceLowSpace(leader *leader) {
 	// IsServing stays unset, because an unsolicited notice does not prove that this node receives the other's messages.
 	shard, config := leader.leadership.GetShard(), &engine.config
 	notice := protocol.LeaderNotice{Shard: shard, Node: config.Node, Term: leader.leadership.GetTerm(), IsHalted: leader.IsHalted(), IsSpaceLow: true}
+	sendNotice := func(node topology.NodeID) {
+		packet := engine.packets.getPacket(node)
+		packet.LeaderNotices = append(packet.LeaderNotices, notice)
+	}
 	for index := range config.Cluster.Sites[shard.GetSiteIndex()].Nodes {
 		if node := topology.MakeNodeID(shard.GetSiteIndex(), index); node != config.Node && !config.Cluster.GetNode(node).IsRemoved() {
-			packet := engine.packets.getPacket(node)
-			packet.LeaderNotices = append(packet.LeaderNotices, notice)
+			sendNotice(node)
 		}
+	}
+	for _, peer := range leader.remotePeers {
+		sendNotice(engine.directory.getRoute(peer).node)
+	}
+}
+
+// recordRemotePeer adds the sender of a transfer from another site to the recipients of announceLowSpace.
+func (leader *leader) recordRemotePeer(envelope *protocol.Envelope) {
+	if len(envelope.Transfers) > 0 && envelope.From.GetSiteIndex() != envelope.To.GetSiteIndex() && !slices.Contains(leader.remotePeers, envelope.From) {
+		leader.remotePeers = append(leader.remotePeers, envelope.From)
 	}
 }
 
@@ -40,7 +55,7 @@ func (engine *Engine) recordLowSpace(notice protocol.LeaderNotice) {
 	}
 }
 
-// isSpaceLow is false for the shards of other sites.
+// isSpaceLow is false for a shard of another site, unless a shard that this node leads is among its remotePeers.
 func (engine *Engine) isSpaceLow(shard topology.ShardID) bool {
 	if leader := engine.findLeader(shard); leader != nil {
 		return leader.isSpaceLow()

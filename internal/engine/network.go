@@ -83,6 +83,8 @@ func (network network) HasResponded(shard topology.ShardID) bool {
 	return network.isServedLocally(shard) || (network.now.Monotonic < network.directory.getRoute(shard).replyExpiresAt && !network.IsSuspected(shard))
 }
 
+func (network network) IsSpaceLow(shard topology.ShardID) bool { return network.isSpaceLow(shard) }
+
 func (network network) GetLeaderTerm(shard topology.ShardID) uint64 {
 	return network.directory.getRoute(shard).term
 }

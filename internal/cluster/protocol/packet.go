@@ -95,7 +95,7 @@ type LeaderNotice struct {
 	IsHalted bool
 	// OutputDelay is as in Envelope.
 	OutputDelay time.Duration
-	// IsSpaceLow is set in the notices that a leader repeats to its site while it refuses new holds for lack of storage.
+	// IsSpaceLow is set in the notices that a leader repeats while it refuses new holds for lack of storage.
 	IsSpaceLow bool
 	// MapVersion is the committed version of a shard that serves. It is 0 in the notice of an earlier build.
 	MapVersion uint32
@@ -432,6 +432,8 @@ type FailureDetector interface {
 	// HasResponded is true if a shard has responded recently and is not suspected. The methods above are optimistic
 	// about a shard that was never probed, so a step that cannot be withdrawn needs this one.
 	HasResponded(shard topology.ShardID) bool
+	// IsSpaceLow is true if a shard has recently reported that it refuses new holds and pools for lack of storage.
+	IsSpaceLow(shard topology.ShardID) bool
 	// GetLeaderTerm returns the newest known term of a shard.
 	GetLeaderTerm(shard topology.ShardID) uint64
 	// ConfirmDelivery reports whether everything that was sent to a shard up to sentAt has arrived or is lost. If that

@@ -48,7 +48,7 @@ type ShardStatus struct {
 	Term uint64
 	// IsLeaderMissing is set if the local replica knows no leader, or if the shard ignores probes.
 	IsLeaderMissing bool
-	// IsSpaceLow is set if a shard of this node's site refuses new holds for lack of storage.
+	// IsSpaceLow is set if the shard refuses new holds for lack of storage. It can be missing for a shard of another site.
 	IsSpaceLow bool
 }
 

@@ -60,6 +60,7 @@ func (*singleShard) GetHeartbeatQuorumTime() (time.Duration, bool)        { retu
 func (shard *singleShard) GetCommittedCount() uint64                      { return shard.batchCount }
 func (*singleShard) IsReachable(topology.ShardID) bool                    { return true }
 func (*singleShard) IsSuspected(topology.ShardID) bool                    { return false }
+func (*singleShard) IsSpaceLow(topology.ShardID) bool                     { return false }
 func (*singleShard) HasResponded(topology.ShardID) bool                   { return true }
 func (*singleShard) FindServingShard(int) (topology.ShardID, bool)        { return 0, false }
 func (*singleShard) ProbeShard(topology.ShardID)                          {}

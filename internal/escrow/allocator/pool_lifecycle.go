@@ -27,6 +27,9 @@ func (lifecycle *poolLifecycle) executeCreate(current *call) {
 		return
 	case pool.rights.Account == nil && lifecycle.rejectIfSpaceIsLow(current, protocol.SpaceRefusesRows):
 		return
+	case pool.rights.Account == nil && !current.isInternal && lifecycle.isAnyBrokerSpaceLow(request.Pool):
+		lifecycle.calls.completeWithCode(current, protocol.CodeOverloaded)
+		return
 	case pool.rights.Account == nil:
 		sale, err := lifecycle.ledger.GetEarlySale(request.Pool)
 		if lifecycle.recordError(err) {

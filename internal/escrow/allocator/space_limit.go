@@ -9,6 +9,16 @@ func (leader *leader) isSpaceLow(level protocol.SpaceLevel) bool {
 	return leader.Log.GetSpaceLevel() >= level
 }
 
+// isAnyBrokerSpaceLow reports whether a new pool would use the disk reserve of one of its brokers.
+func (leader *leader) isAnyBrokerSpaceLow(pool string) bool {
+	for siteIndex := range leader.tree.Cluster.Sites {
+		if leader.Network.IsSpaceLow(leader.tree.Cluster.GetBroker(pool, siteIndex)) {
+			return true
+		}
+	}
+	return false
+}
+
 // rejectIfSpaceIsLow completes a client's call if the shard has reached level, and reports whether it did. It saves nothing, so
 // the caller must have ruled out a replay, and must not have written.
 func (leader *leader) rejectIfSpaceIsLow(current *call, level protocol.SpaceLevel) bool {

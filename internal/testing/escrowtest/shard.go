@@ -110,6 +110,9 @@ func (shard *Shard) IsSuspected(peer topology.ShardID) bool { return shard.Suspe
 // HasResponded implements protocol.Peers.
 func (shard *Shard) HasResponded(peer topology.ShardID) bool { return !shard.Suspected[peer] }
 
+// IsSpaceLow implements protocol.FailureDetector.
+func (shard *Shard) IsSpaceLow(topology.ShardID) bool { return false }
+
 // GetLeaderTerm implements protocol.Peers.
 func (*Shard) GetLeaderTerm(topology.ShardID) uint64 { return 1 }
 
