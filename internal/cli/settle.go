@@ -67,7 +67,7 @@ func readRecordedCalls(path string, file *config.File, options *disaster.SettleO
 	}
 	tokens := &credentials.TokenList{}
 	if file.Security != nil {
-		if tokens, err = credentials.LoadTokens(file.ResolvePath(file.Security.TokensFile)); err != nil {
+		if tokens, err = credentials.LoadPossibleSenders(file.ResolvePath(file.Security.TokensFile)); err != nil {
 			return fmt.Errorf("the channels of the tokens are needed: %w", err)
 		}
 	}
