@@ -137,10 +137,19 @@ func (controller *saleController) mergeSale(pool *pool, createdLimit int64, sale
 
 // applySaleChange leaves the events to the origin, whose log orders them.
 func (controller *saleController) applySaleChange(pool *pool, previous protocol.SaleStatus) {
-	if controller.isOrigin(pool) {
+	if controller.isOrigin(pool) && !controller.hasLostCreation(pool) {
 		pool.rights.Account.SaveSaleEvent(previous)
 	}
 	controller.decider.rejectWaitersIfClosed(pool)
+}
+
+// hasLostCreation reports whether the settlement has yet to restore the creation, whose event is followed by that of the call in force.
+func (controller *saleController) hasLostCreation(pool *pool) bool {
+	if !controller.ledger.IsFrozen() {
+		return false
+	}
+	hasCreation, err := controller.ledger.HasCreation(pool.name)
+	return !controller.recordError(err) && !hasCreation
 }
 
 func (controller *saleController) handleSaleNotice(pool *pool, from topology.ShardID, notice protocol.PoolNotice) {
