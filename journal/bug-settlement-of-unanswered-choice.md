@@ -22,3 +22,8 @@ The pool would have to be in the response to a cancel, which changes that respon
 ## Test
 
 `TestReleasesShowTheResultOfAnUnansweredChoice`; for the cart, `TestKnownBugSoldOutThatOnlyACancelShowsNamesNoPool`.
+
+## A seed with the same symptom
+
+Seed 191 of the `loss` variant once replayed a cart's `sold_out` without a pool. A model that reviewed the settlement found another cause: a release had closed the id with `grant_not_found`, and the simulator's file omitted that line.
+The later, empty release then proved a `sold_out`. With the line the replay is `cancelled`, so the simulator now lists it, as the runbook asks: `TestRecordedCallsHaveTheRefusalThatClosedAnID`.

@@ -14,7 +14,9 @@ import (
 func (simulator *Simulator) ListRecordedCalls() (recorded []disaster.RecordedCall) {
 	for _, call := range simulator.listDistinctWrites() {
 		response := &call.Response
-		if response.Code != protocol.CodeOK && response.Code != protocol.CodeSoldOut && call.IsFinal() || response.Code == protocol.CodeSoldOut && !isClaim(&call.Request) && call.Request.Operation != protocol.OperationAmend {
+		// Without the refusal that has closed an id, the empty release of that id would prove a sold_out.
+		isListed := response.Code == protocol.CodeOK || response.Code == protocol.CodeSoldOut || response.Code == protocol.CodeGrantNotFound
+		if !isListed && call.IsFinal() || response.Code == protocol.CodeSoldOut && !isClaim(&call.Request) && call.Request.Operation != protocol.OperationAmend {
 			continue
 		}
 		recorded = append(recorded, disaster.RecordedCall{LineNumber: len(recorded) + 1, ImportedCall: protocol.ImportedCall{Request: call.Request, Response: new(*response)}})
