@@ -61,3 +61,10 @@ A later run of that scenario reported an oversell of one unit, just after the cu
 The settlement expired the overdue hold, as [it must](settlement.md#overdue-holds), so the repeat of the release reported 0 units. From that the checker inferred that the hold had kept them.
 The guarantees let the repeat of an unanswered, lost write be decided anew, and the record up to the destruction had no oversell. So until its repeat succeeds, such a release may now have returned its units:
 `TestOnlyALostReleaseExplainsTheResaleOfAHold`. The record passes with that rule. That the lost site had executed the release is an inference, since its disks were gone.
+
+**Review.** A second model ran the scenario with the earlier rule on 12 seeds, and got no such report. It then staged the history on real processes, where it could see the response that it dropped:
+the release returned the unit, the unit was resold, the repeat reported 0 after the settlement, and the audit had 1 of 1. Only the earlier rule reported an oversell. Without the release, the resale was refused.
+Until the repeat succeeds, the new rule gives the bound that the earlier one gives to the record up to that instant, and afterwards the same bound, so it hides no oversell that a client could see.
+
+One of those runs found a false alarm: before the destruction, a read showed the `sold_out` of a tour grant whose own response came later. The model of an order now allows either outcome for a grant without a response.
+The whole record still checks that refusal: `TestReadCanShowTheSoldOutOfAnUnansweredTourGrant`.

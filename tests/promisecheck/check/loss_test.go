@@ -141,3 +141,17 @@ func TestOnlyALostReleaseExplainsTheResaleOfAHold(t *testing.T) {
 		}
 	}
 }
+
+// The check of the calls before the destruction has the read, but not yet the response to the grant.
+func TestReadCanShowTheSoldOutOfAnUnansweredTourGrant(t *testing.T) {
+	destruction := record.Event{Kind: record.Destruction, Start: convertSeconds(35), End: convertSeconds(35)}
+	for readSeconds, isViolation := range map[float64]bool{32: true, 34: false} {
+		calls, choice := makeTourFixture(), makeChoice("late", 3, 2)
+		calls.addCall("unanswered choice", 33, choice, 0, "")
+		calls.addCall("read of the refusal", readSeconds, makeRequest(record.GetGrant, "late"), 200, `{"id":"late","outcome":"sold_out","state":"none"}`)
+		calls.addCall("repeated choice", 36, choice, 409, soldOutBody).IsReplayed = true
+		if report := calls.verifyRecord(testOptions, destruction); (len(report.Violations[OrderHistory]) > 0) != isViolation {
+			t.Errorf("readSeconds=%v: expected isViolation=%t, got %v", readSeconds, isViolation, report)
+		}
+	}
+}

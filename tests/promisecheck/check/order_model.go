@@ -30,6 +30,9 @@ func (order orderState) listSuccessors(step orderStep) []orderState {
 	if step.final != nil && !step.final.IsSuccess() {
 		return order.applyRefusal(step)
 	}
+	if step.final == nil && step.Operation == record.Grant && order.outcome == "" { // A read can show either outcome.
+		return append(step.listGrants(), orderState{outcome: "sold_out"})
+	}
 	return slices.DeleteFunc(order.applySuccess(step), func(next orderState) bool {
 		return step.final != nil && !next.matchesResponse(order, step.final)
 	})
