@@ -27,12 +27,26 @@ type saleEvidence struct {
 	hasSurvivor     bool
 	// isFirstTotalLoss says that no shard survives and that no earlier recovery has lost a call, so every inherited call precedes every lost one.
 	isFirstTotalLoss bool
+	// addedShards were created after the loss of every shard. They are not frozen, but lack the lost calls too.
+	addedShards []topology.ShardID
 }
 
 func (s *settlement) collectSaleEvidence() saleEvidence {
-	hasSurvivor := len(s.frozenShards) < len(s.listShards())
+	lostMapVersion := s.mapVersion
+	for _, shard := range s.frozenShards {
+		lostMapVersion = min(lostMapVersion, s.Cluster.Recoveries[s.Cluster.GetRecoveryNumber(shard)-1].MapVersion)
+	}
+	activeShards := slices.DeleteFunc(slices.Clone(s.listShards()), s.isFrozen)
+	if slices.ContainsFunc(activeShards, func(shard topology.ShardID) bool { return s.Cluster.GetShardMapVersion(shard) <= lostMapVersion }) {
+		return saleEvidence{startedAtMillis: s.startedAtMillis, hasSurvivor: true}
+	}
 	recoveries := slices.DeleteFunc(slices.Clone(s.Cluster.Recoveries), func(recovery topology.Recovery) bool { return len(recovery.Shards) == 0 })
-	return saleEvidence{s.startedAtMillis, hasSurvivor, !hasSurvivor && len(recoveries) == 1 && s.startedAtMillis != math.MaxInt64}
+	return saleEvidence{s.startedAtMillis, false, len(recoveries) == 1 && s.startedAtMillis != math.MaxInt64, activeShards}
+}
+
+// mayRepeatLostCall reports whether an added shard has stamped a call that a frozen one would have refused.
+func (evidence saleEvidence) mayRepeatLostCall(call *protocol.SaleCall) bool {
+	return !call.IsClose() && slices.Contains(evidence.addedShards, call.Shard)
 }
 
 // addRecordedSales restores the acknowledged opens, closes, schedules and placements that no shard has.
@@ -76,7 +90,7 @@ func groupSaleCalls(lines []RecordedCall) map[string][]*listedSaleCall {
 func (pool *poolSum) addLostSaleCalls(listed []*listedSaleCall, evidence saleEvidence) error {
 	originHasCall := map[[16]byte]bool{}
 	for _, call := range cmp.Or(pool.originSale, &protocol.Sale{}).Calls {
-		originHasCall[call.IDHash] = true
+		originHasCall[call.IDHash] = !evidence.mayRepeatLostCall(&call)
 	}
 	pool.hasLostSaleCall = slices.ContainsFunc(listed, func(call *listedSaleCall) bool { return call.successLine != 0 && !originHasCall[call.IDHash] })
 	restored := protocol.Sale{}
@@ -135,7 +149,7 @@ func (evidence saleEvidence) stampLostCalls(known map[[16]byte]protocol.SaleCall
 
 // isSinceRecovery uses that a frozen shard stamps only closes, whatever the clock of a retired one has shown.
 func (evidence saleEvidence) isSinceRecovery(call *protocol.SaleCall) bool {
-	return call.TimeMillis >= evidence.startedAtMillis && (evidence.hasSurvivor || call.IsClose())
+	return call.TimeMillis >= evidence.startedAtMillis && (evidence.hasSurvivor || call.IsClose()) || evidence.mayRepeatLostCall(call)
 }
 
 // listLostCalls includes each close that had succeeded before a lost call, and has executed again since the recovery. A merge keeps
@@ -149,8 +163,18 @@ func (evidence saleEvidence) listLostCalls(known map[[16]byte]protocol.SaleCall,
 	}
 	return slices.DeleteFunc(slices.Clone(listed), func(call *listedSaleCall) bool {
 		saved, isKnown := known[call.IDHash]
-		isRepeat := !evidence.hasSurvivor && evidence.isSinceRecovery(&saved) && call.successLine < lastLostLine
+		isRepeat := !evidence.hasSurvivor && evidence.isSinceRecovery(&saved) && (call.successLine < lastLostLine || evidence.isRepeatAtAddedShard(call, known, listed))
 		return call.successLine == 0 || isKnown && !isRepeat
+	})
+}
+
+// isRepeatAtAddedShard reports whether call has superseded one since the recovery that the file does not show to have succeeded before it.
+func (evidence saleEvidence) isRepeatAtAddedShard(call *listedSaleCall, known map[[16]byte]protocol.SaleCall, listed []*listedSaleCall) bool {
+	saved := known[call.IDHash]
+	return evidence.mayRepeatLostCall(&saved) && slices.ContainsFunc(slices.Collect(maps.Values(known)), func(superseded protocol.SaleCall) bool {
+		return evidence.isSinceRecovery(&superseded) && protocol.CompareSaleCalls(superseded, saved) < 0 && !slices.ContainsFunc(listed, func(other *listedSaleCall) bool {
+			return other.IDHash == superseded.IDHash && other.successLine != 0 && other.successLine < call.firstLine
+		})
 	})
 }
 

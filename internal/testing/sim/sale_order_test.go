@@ -6,6 +6,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // makePendingClose returns the line of a close that no shard has, as if a lost site had saved it during a cut.
@@ -69,4 +70,56 @@ func TestReplayOfALostOpenUndoesNoLostClose(t *testing.T) {
 	scenario.rollBackSite(restoreDisks)
 	scenario.settle(makeFile(makeUnansweredCall(open.Request), closing, replay))
 	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
+}
+
+// See journal/bug-repeated-sale-call-before-settlement.md. No record log has the close, which was never in force after its restoration.
+func TestKnownBugSecondTotalLossRefusesACallThatTheFirstSettlementSuperseded(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `id="close" is ambiguous`, func(t *testing.T) {
+		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+		scenario.RunFor(witnessDelay)
+		restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+		closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+		file := makeFile(closing, scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0)))
+		scenario.rollBackSite(restoreDisks)
+		scenario.settle(file)
+		scenario.RunFor(witnessDelay)
+		scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
+		scenario.settle(file)
+	})
+}
+
+// addSiteAfterLostOpen loses an open with every shard. The site that is then added is not frozen, and gets a part of the pool with the close.
+func addSiteAfterLostOpen(t *testing.T, seed uint64) (_ *scenario, addedSite int, open, closing disaster.RecordedCall) {
+	scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3}}, 90)
+	scenario.RunFor(witnessDelay)
+	restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+	open = scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0))
+	scenario.rollBackSite(restoreDisks)
+	addedSite = scenario.AddSite(3)
+	scenario.finishGrowth()
+	return scenario, addedSite, open, scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+}
+
+func TestRepeatOfALostOpenAtAnAddedSiteUndoesNoClose(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		scenario, addedSite, open, closing := addSiteAfterLostOpen(t, seed+1)
+		repeat := scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", addedSite))
+		file := [...]disaster.SettleOptions{makeFile(open), makeFile(open, closing, repeat)}[seed%2]
+		err := errInterrupted
+		for scenario.loss.interruptProbability = 0.02 * float64(seed/2); errors.Is(err, errInterrupted); scenario.loss.interruptProbability *= 0.8 {
+			_, err = scenario.Settle(file)
+		}
+		scenario.require(err == nil, "settle: %v", err)
+		scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
+	}
+}
+
+func TestNewOpenAtAnAddedSiteStaysInForce(t *testing.T) {
+	t.Parallel()
+	scenario, addedSite, open, closing := addSiteAfterLostOpen(t, 1)
+	newOpen := scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "new", addedSite))
+	scenario.settle(makeFile(open, closing, newOpen))
+	scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
 }
