@@ -38,3 +38,6 @@ Under `name,limit,notes`, the row `a,1,500` has the right number of cells, and g
 **Still open.** `a,1,500` among real prices is also a valid row for one seat at a price of 500, so no parser can tell.
 
 **Test.** `TestRowWithASurplusAndAMissingDelimiterIsRejected` failed before, and `TestVenuesAndPricesNeedNoOption` with the first fix. `TestKnownBugShiftIntoAColumnOfNumbersGetsAWrongLimit` shows the rest.
+
+**Review.** A model found that the rule refused a file whose parents have no price, or with one empty price in two rows. One misplaced delimiter shifts a limit by one column, and a limit has no fraction, so only an integer beside `limit` counts now.
+A row with two surplus and two missing delimiters goes unnoticed, as in `121a5fa5`. A file whose limits are all under 1,000 and whose next column has only three-digit prices still needs the option.

@@ -87,3 +87,36 @@ func TestKnownBugOpeningTimeWithoutAYearIsIgnored(t *testing.T) {
 		}
 	})
 }
+
+func TestNumbersThatAreNeitherDatesNorShiftedLimitsNeedNoOption(t *testing.T) {
+	contents := []string{
+		"name,limit,surcharge\na,500,12.50\nb,900,",
+		"name,limit,parent,price\na,500,,\nb,400,a,89",
+		"gate,name,limit\n7,a,500\nB,b,900",
+		"name,limit,venue,capacity\na,500,Arena,46447\nb,900,Stadium,74475",
+	}
+	for _, value := range []string{
+		"Olympischer Platz 3, 14053 Berlin", "14053", "1250.00", "2050,00", "$1250.00", "25000", "100234", "BT-2027-001", "World Tour 2027 - Night 1", "U2 Live 2027",
+		"2000 held for promoter, 50 comps", "550e8400-e29b-41d4-a716-446655440000", "https://example.com/e/123456",
+	} {
+		contents = append(contents, "name;limit;details\na;500;"+value)
+	}
+	for _, content := range contents {
+		if table, err := ReadTable(strings.NewReader(content), Options{}); err != nil || table.Rows[0].Limit != 500 {
+			t.Errorf("content=%q: got rows=%v and err=%v, expected a first limit of 500", content, table.Rows, err)
+		}
+	}
+}
+
+func TestDateInAnUnknownColumnNeedsOnlyIgnoreColumn(t *testing.T) {
+	for _, value := range []string{"2099-03-01", "ab 01.03.2099", "01MAR2099", "März 1, 2099", "1 de septiembre de 2099", "2099. március 1.", "20990301T1000", "46447", "72745,4167", "1803891600000"} {
+		for _, content := range []string{"name;limit;Termin\na;1;" + value, "name;limit;opens_at;Termin\nb;1;;sofort\na;1;;" + value} {
+			if _, err := ReadTable(strings.NewReader(content), Options{}); err == nil || !strings.Contains(err.Error(), "opening time") || !strings.Contains(err.Error(), "--ignore-column") {
+				t.Errorf("content=%q: got err=%v, expected a rejection as an opening time", content, err)
+			}
+			if _, err := ReadTable(strings.NewReader(content), Options{IgnoredColumns: []string{"Termin"}}); err != nil {
+				t.Errorf("content=%q with IgnoredColumns: got err=%v", content, err)
+			}
+		}
+	}
+}

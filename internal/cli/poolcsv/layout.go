@@ -217,8 +217,8 @@ func (reader *tableReader) checkIgnoredCells(cells []string) error {
 			return fmt.Errorf("column=%.80q with value=%.80q may be a window: rename it to windows, or give it an unrelated name", reader.header[index], cell)
 		case lacksOpening && !lacksTime && opensAtAliasPattern.MatchString(column):
 			return fmt.Errorf("column=%.80q with value=%.80q may be an opening time: move the value to opens_at, or give the column an unrelated name", reader.header[index], cell)
-		case lacksTime && (timeLikePattern.MatchString(cell) || timeColumnPattern.MatchString(column)):
-			return fmt.Errorf("column=%.80q with value=%.80q may be an opening time: rename it to opens_at, or add an empty opens_at column", reader.header[index], cell)
+		case lacksTime && !reader.isColumnExempt[column] && (timeLikePattern.MatchString(cell) || timeColumnPattern.MatchString(column)):
+			return fmt.Errorf("column=%.80q with value=%.80q may be an opening time: rename it to opens_at, or pass --ignore-column %.80[1]q", reader.header[index], cell)
 		case lacksZone && (zoneLikePattern.MatchString(cell) || zoneColumnPattern.MatchString(column)):
 			return fmt.Errorf("column=%.80q with value=%.80q may be a time zone: rename it to time_zone, or add an empty time_zone column", reader.header[index], cell)
 		}
