@@ -9,7 +9,7 @@
 **Fix.** A pause of over 50 ms starts a period as long as itself. The full 750 ms are for a router's resend, which a short pause does not need, and would make the holds of a busy leader late.
 A hold waits for the latest end of the periods that cover it, since a short one can now follow a long one.
 
-**Cost.** On a leader that keeps stalling, a hold can expire up to 750 ms later.
+**Cost.** On a leader that keeps stalling, a hold can expire about 1 s later.
 
 **Test.** `TestShortStallAcrossAnExpiryLeavesTimeForACompletion` failed before. On real processes, 6 of 6 confirms expired before, and 0 of 6 after.
 `TestReplayExpiresAnOverdueHold` made its hold overdue by one step of 200 ms, which is now a pause. Its last step is 20 ms.
@@ -21,3 +21,16 @@ The specification promised success for every call that a node has received, whic
 
 A leader sees the same whether a confirm is on its way or the buyer has left, and `expired` is final. Delaying every expiry by a fixed time would only move the limit, which a caller can do with a longer TTL. That was not built.
 `TestKnownBugConfirmThatIsBeingForwardedIsLate` shows it.
+
+## Review
+
+A model paused all three nodes of a real site in cycles, and read the lateness of 300 holds from the feed. Every hold expired, and none early.
+
+| Paused / running, in ms | Median and maximum before | After |
+| --- | --- | --- |
+| None, beside 24 busy loops on 3 cores | 3 and 21 ms | 2 and 22 ms |
+| 60 / 40 | 11 and 64 ms | 43 and 661 ms |
+| 90 / 10 | 42 and 94 ms | 363 and 698 ms |
+| 230 / 20 | 109 and 231 ms | 899 and 1,706 ms |
+
+With 40,000 holds that were due together, the maximum changed by at most 0.11 s.

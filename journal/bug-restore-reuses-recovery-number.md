@@ -30,3 +30,6 @@ with a number of at most the cursor's. A random tag would miss a cursor of a los
 
 **Tests.** `TestCursorOfALostRecoveryIsRejectedOnceARestoreReusesItsNumber` failed before. `TestCursorKeepsTheRecoveryTimeOfEachShard` covers the encoding.
 On real processes, with two copies of a backup, 5 of 60 cursors skipped events before. Now all 60 get `400`.
+
+**Review.** A model took real nodes through five recoveries, an upgrade from `121a5fa5`, a rollback, the finalization, a failover and an added shard. After each step it resumed every earlier cursor at each node and at the release's proxy,
+and ran both releases' `escrowd events`. No cursor was rejected, and none skipped or repeated an event. All 60 cursors of a lost recovery got `400`.
