@@ -57,6 +57,8 @@ type roundState struct {
 	// remainingCallRounds need no demand. With awaitsAllSites, they begin once every site is reachable.
 	remainingCallRounds int
 	awaitsAllSites      bool
+	// minEndTime keeps those rounds from ending while a descendant's call is on its way to other shards.
+	minEndTime time.Duration
 	// hasEqualPrior makes those rounds disregard the current distribution, as a return to automatic placement requires.
 	hasEqualPrior bool
 	// hasAutomaticChild is the origin's latest PlacementMessage.HasAutomaticChild.
@@ -254,7 +256,7 @@ func (pool *Pool) finishRound(now time.Duration) {
 		shares.setPlacedUnits(pool.Account.GetKnownLimit(), pool.Account.ListPlacedDescendants(), rounds.hasAutomaticChild)
 		shares.setTargetsByDemand(followsCall && rounds.hasEqualPrior)
 	}
-	rounds.countCallRound(shares)
+	rounds.countCallRound(now, shares)
 	pool.Account.SetCallRounds(rounds.remainingCallRounds > 0)
 	// A donor that owes over a third of its units may have to recall some from its members, which takes another round.
 	rounds.timeoutAt, rounds.dueFraction = deadline.Never, roundFraction
@@ -277,9 +279,9 @@ func (pool *Pool) finishRound(now time.Duration) {
 }
 
 // countCallRound continues a call's rounds while any site has a deficit, since a query makes a new leader there resume.
-func (rounds *roundState) countCallRound(shares siteShares) {
+func (rounds *roundState) countCallRound(now time.Duration, shares siteShares) {
 	switch {
-	case rounds.remainingCallRounds == 0:
+	case rounds.remainingCallRounds == 0, now < rounds.minEndTime:
 	case rounds.remainingCallRounds > 1 && slices.ContainsFunc(shares, siteShare.hasDeficit):
 		rounds.remainingCallRounds--
 	case len(shares) < len(rounds.sites):

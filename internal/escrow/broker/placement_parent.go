@@ -18,15 +18,26 @@ func (pool *Pool) TakeNewCall() bool {
 // FollowDescendant starts to apply a descendant's new placement call, unless the pool has weights of its own.
 func (pool *Pool) FollowDescendant(now time.Duration, descendant *Pool) {
 	if pool.isAutomatic() {
-		pool.startCallRounds(now, len(descendant.placement.siteWeights) == 0)
+		pool.extendCallRounds(now, len(descendant.placement.siteWeights) == 0)
 	}
 }
 
 // FollowChildren starts rounds if the weights of descendants apply to the pool.
 func (pool *Pool) FollowChildren(now time.Duration) {
 	if pool.isAutomatic() && len(pool.Account.ListPlacedDescendants()) > 0 {
-		pool.startCallRounds(now, false)
+		pool.extendCallRounds(now, false)
 	}
+}
+
+// extendCallRounds does not restart running rounds, which the calls of many descendants would postpone indefinitely.
+func (pool *Pool) extendCallRounds(now time.Duration, hasEqualPrior bool) {
+	rounds := pool.placement.rounds
+	if rounds == nil || rounds.remainingCallRounds == 0 {
+		pool.startCallRounds(now, hasEqualPrior)
+		return
+	}
+	rounds.remainingCallRounds, rounds.awaitsAllSites, rounds.minEndTime = maxCallRounds, false, now+roundInterval
+	rounds.hasEqualPrior = rounds.hasEqualPrior || hasEqualPrior
 }
 
 func (pool *Pool) isAutomatic() bool {

@@ -211,6 +211,22 @@ func TestParentServesAPlacedChildAndOneThatFollowsDemand(t *testing.T) {
 	scenario.finish()
 }
 
+// A leader's first use of a placed child has the same effect on the parent as these calls.
+func TestFrequentCallsOfAChildDoNotPostponeTheRoundsOfItsParent(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
+	scenario.expectCode(protocol.CodeOK, 0, makeChild("section", showPool, 6000))
+	for index := range 30 {
+		scenario.expectCode(protocol.CodeOK, 0, makePlacement("section", fmt.Sprint("first-", index), scenario.cluster.GetBroker("section", 0), 1))
+		scenario.RunFor(100 * time.Millisecond)
+	}
+	scenario.expectSitePercents(100, 0, 0)
+	scenario.placeChild("section", "last", 0, 1)
+	scenario.expectNoMessagesWhileIdle()
+	scenario.expectSitePercents(0, 100, 0)
+	scenario.finish()
+}
+
 // See journal/bug-parent-ignores-placement-of-children.md.
 func TestKnownBugSalesOfASiblingLowerTheShareOfAPlacedChild(t *testing.T) {
 	t.Parallel()
