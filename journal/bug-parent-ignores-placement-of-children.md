@@ -18,11 +18,21 @@ the units that only those descendants can sell: see [the rule](../spec/placement
 Letting a donor's restore run beside the rounds was dropped too: it disregards the weights.
 
 **Cost.** Up to ten rounds per ancestor after a call, and after a leader's first use of a placed child. Each round reads the placed descendants, through a fifth index in memory.
-If the placed children's limits cover the whole parent, a sibling without weights follows demand only with a tenth of the parent's units.
+If the placed children's limits cover the whole parent, a sibling without weights starts with a tenth of the parent's units.
 
 **Still open.** A shard does not know which child has sold. It attributes all sales to the placed ones, since the opposite error would take units from a sibling that follows demand today.
-A sibling's sales therefore lower the placed share. The exact rule needs every child's free units at the parent's brokers, durably.
+A sibling's sales therefore lower the placed share, and a placed child that has sold out keeps its part of it (`TestKnownBugSoldOutChildKeepsAShareOfItsParent`). The exact rule needs every child's free units at the parent's brokers, durably.
 A last ancestor's origin also knows only its own children, and an adjustment or a deletion starts no round.
 
 **Tests.** `TestCutOffSiteSellsItsPlacedChild`, `TestAncestorsFollowThePlacementOfTheirDescendants`, `TestParentServesAPlacedChildAndOneThatFollowsDemand` and two more failed before.
 `TestCutOffSiteSellsAChildThatFollowsItsPlacedSibling` checks the reserve, and `TestImportPlacesTheParentOfPlacedPools` uses real nodes. `TestKnownBugSalesOfASiblingLowerTheShareOfAPlacedChild` shows the open part.
+
+## Review
+
+A second model ran this on real processes, and found that [rounds could be postponed](bug-children-postpone-rounds-of-parent.md), and these regressions.
+
+**Competing children.** A venue of 6,000 had a placed child of 6,000 or 5,900 without buyers, and a sibling with steady demand in another site. Cut off, that site sold 164 or 108 units, where the previous release sold 4,648 or 1,836.
+Now demand alone decides once the sales exceed both the placed shares and the rest. The placed child then has no more of the parent than in that release.
+A gradual change failed: the rounds became rare before the units had moved. `TestOversubscribedParentFollowsTheDemandForAnAutomaticChild` failed before, and `TestSoldOutSiblingLeavesTheParentToAPlacedChild` checks that refused requests do not count.
+
+It also rolled a loaded cluster with placed children from the previous release, back and forward again, with kills and compactions. The audits balanced, and the replays were identical.

@@ -252,8 +252,8 @@ func (pool *Pool) finishRound(now time.Duration) {
 	if len(placement.siteWeights) > 0 {
 		shares.setTargetsByWeight(placement.siteWeights)
 	} else {
-		shares.addOlderDemand()
 		shares.setPlacedUnits(pool.Account.GetKnownLimit(), pool.Account.ListPlacedDescendants(), rounds.hasAutomaticChild)
+		shares.addOlderDemand()
 		shares.setTargetsByDemand(followsCall && rounds.hasEqualPrior)
 	}
 	rounds.countCallRound(now, shares)

@@ -72,11 +72,23 @@ func (shares siteShares) setPlacedUnits(limit int64, descendants []*ledger.Pool,
 		}
 	}
 	restUnits := max(0, float64(limit)-placedLimit)
-	if restUnits == 0 && hasAutomaticChild {
-		restUnits = reserveFraction * shares.sumFreeUnits()
+	freeUnits := shares.sumFreeUnits()
+	switch {
+	case !hasAutomaticChild:
+	case min(shares.sumDemandBeyondPlacedUnits(), float64(limit)-freeUnits) >= restUnits+minRoundUnits:
+		restUnits = freeUnits // The children compete for the pool's units, so demand decides.
+	case restUnits == 0:
+		restUnits = reserveFraction * freeUnits
 	}
-	placedFraction := min(1, max(0, shares.sumFreeUnits()-restUnits)/max(1, placedLimit))
+	placedFraction := min(1, max(0, freeUnits-restUnits)/max(1, placedLimit))
 	for index := range shares {
 		shares[index].placedUnits *= placedFraction
 	}
+}
+
+func (shares siteShares) sumDemandBeyondPlacedUnits() (units float64) {
+	for _, share := range shares {
+		units += max(0, share.demandUnits-share.placedUnits)
+	}
+	return units
 }

@@ -190,6 +190,39 @@ func checkParentRegainsUnits(t *testing.T, seed uint64) {
 	scenario.finish()
 }
 
+// The placed child's limit leaves the parent's other children 0 or 100 units.
+func TestOversubscribedParentFollowsTheDemandForAnAutomaticChild(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}}, 6000)
+		scenario.expectCode(protocol.CodeOK, 0, makeChild("placed", showPool, 6000-100*int64(seed%2)))
+		scenario.expectCode(protocol.CodeOK, 0, makeChild("automatic", showPool, 6000))
+		scenario.placeChild("placed", "placement", 1)
+		scenario.sellChild("automatic", 20*time.Millisecond)
+		scenario.expectNoMessagesWhileIdle()
+		scenario.expectGrantInCut(1, "automatic", 4000)
+		scenario.finish()
+	})
+}
+
+func TestSoldOutSiblingLeavesTheParentToAPlacedChild(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}}, 6000)
+		scenario.expectCode(protocol.CodeOK, 0, makeChild("placed", showPool, 5700))
+		scenario.expectCode(protocol.CodeOK, 0, makeChild("automatic", showPool, 300))
+		scenario.placeChild("placed", "placement", 1)
+		scenario.sellChild("automatic", 20*time.Millisecond)
+		scenario.expectGrantInCut(0, "placed", 5200)
+		scenario.finish()
+	})
+}
+
+// sellChild requests 2 units in site 1 at each arrival for 10 s.
+func (scenario *scenario) sellChild(child string, meanInterval time.Duration) {
+	scenario.runArrivals(meanInterval, 10*time.Second, func() *Call {
+		return scenario.SubmitUntilFinal(1, makePoolGrant(scenario.MakeID(1), child, 2), nil)
+	})
+}
+
 // startSaleBesidePlacedChild places half of the pool in site 0 as "placed". Site 1 then sells about 400 units of "automatic".
 func startSaleBesidePlacedChild(t *testing.T) *scenario {
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
@@ -197,9 +230,7 @@ func startSaleBesidePlacedChild(t *testing.T) *scenario {
 		scenario.expectCode(protocol.CodeOK, 0, makeChild(child, showPool, 3000))
 	}
 	scenario.placeChild("placed", "placement", 1)
-	scenario.runArrivals(50*time.Millisecond, 10*time.Second, func() *Call {
-		return scenario.SubmitUntilFinal(1, makePoolGrant(scenario.MakeID(1), "automatic", 2), nil)
-	})
+	scenario.sellChild("automatic", 50*time.Millisecond)
 	return scenario
 }
 
@@ -232,9 +263,23 @@ func TestKnownBugSalesOfASiblingLowerTheShareOfAPlacedChild(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "rights_unreachable", func(t *testing.T) {
 		scenario := startSaleBesidePlacedChild(t)
-		scenario.runArrivals(10*time.Millisecond, 10*time.Second, func() *Call {
-			return scenario.SubmitUntilFinal(1, makePoolGrant(scenario.MakeID(1), "automatic", 2), nil)
-		})
+		scenario.sellChild("automatic", 10*time.Millisecond)
 		scenario.expectGrantInCut(0, "placed", 2500)
+	})
+}
+
+// See journal/bug-parent-ignores-placement-of-children.md.
+func TestKnownBugSoldOutChildKeepsAShareOfItsParent(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "rights_unreachable", func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 6000)
+		for _, child := range []string{"first", "second"} {
+			scenario.expectCode(protocol.CodeOK, 0, makeChild(child, showPool, 3000))
+		}
+		scenario.placeChild("first", "placement", 1)
+		scenario.placeChild("second", "placement", 0, 1)
+		scenario.expectCode(protocol.CodeOK, 0, makePoolGrant(scenario.MakeID(0), "first", 3000))
+		scenario.sellChild("second", 50*time.Millisecond)
+		scenario.expectGrantInCut(1, "second", 2000)
 	})
 }
