@@ -258,6 +258,8 @@ type ImportProbe struct {
 	EarlierPools []string
 	// IsSaved says for each call whether that record reflects it.
 	IsSaved []bool
+	// IsSoldOut is the outcome of that record. Its Pools have then had no units, and can include those of earlier uses.
+	IsSoldOut bool
 }
 
 // ImportedCall is a write, and what its response says about its effect.

@@ -92,6 +92,7 @@ func (current *importer) probeUses() (err error) {
 		return err
 	}
 	probe.IsPermanent, current.result.Probe = current.found && (current.record.IsAdjustment || len(probe.Pools) == 0), probe
+	probe.IsSoldOut = current.record.Outcome == protocol.OutcomeSoldOut
 	_, body, _, err := current.readRecord(reuseRecordPrefix + current.id)
 	if len(body) > 0 {
 		probe.EarlierPools = strings.Split(string(body), "\x00")
@@ -123,7 +124,10 @@ func (current *importer) addEarlierPools(probe *protocol.ImportProbe, request *p
 		if err != nil {
 			return err
 		}
-		if pools := header.listPools(); len(pools) > 0 && pools[0] != current.record.GetFirstItem().Pool && !slices.Contains(probe.EarlierPools, pools[0]) {
+		pools := header.listPools()
+		// The first option of a sold-out choice can be an earlier use's pool, but each of its own results lists all options.
+		lacksOption := probe.IsSoldOut && slices.ContainsFunc(probe.Pools, func(pool string) bool { return !slices.Contains(pools, pool) })
+		if len(pools) > 0 && (pools[0] != current.record.GetFirstItem().Pool || lacksOption) && !slices.Contains(probe.EarlierPools, pools[0]) {
 			probe.EarlierPools = append(probe.EarlierPools, pools...)
 		}
 	}

@@ -121,8 +121,9 @@ func (ledger *Ledger) getDependentRecord(key string, owner *Record) (body []byte
 	switch firstPool, _, _ := decodeHeaderPool(header.pools); {
 	case !header.isPresent:
 		found = found && owner.PredatesHeaders
-	case owner.Outcome == protocol.OutcomeGranted && string(firstPool) == owner.GetFirstItem().Pool:
-		found = true // Also an obsolete result of version 8, until compaction drops it.
+	case owner.Outcome == protocol.OutcomeGranted:
+		// Tombstones do not matter: a frozen shard can lack one, and an obsolete result of version 8 counts until compaction drops it.
+		found = string(firstPool) == owner.GetFirstItem().Pool
 	default:
 		found = found && !header.isPermanent
 	}

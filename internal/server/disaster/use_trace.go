@@ -10,7 +10,8 @@ import (
 // unknownIndex follows every call.
 const unknownIndex = math.MaxInt
 
-// idUse is one decision of an id and the calls on it. It ends with the deletion of all its pools, so no other use has one of them.
+// idUse is one decision of an id and the calls on it. It ends with the deletion of all its pools, so no other use has units of them.
+// A later choice can still have them as options.
 type idUse struct {
 	// request is nil if only the shard's record shows the use.
 	request *protocol.Request
@@ -114,6 +115,8 @@ func (trace *useTrace) addDecisions() {
 		use.pools, use.proofIndex = trace.listDecidedPools(&call.ImportedCall), index
 		if chosen := listPoolNames(call.ListReportedItems()); call.Request.IsChoice() && len(chosen) > 0 {
 			use.pools, use.optionPools = trace.addAncestors(chosen), use.pools
+		} else if call.Request.IsChoice() && call.IsSoldOut() {
+			use.pools, use.optionPools = nil, use.pools
 		}
 	}
 }
@@ -126,7 +129,8 @@ func (trace *useTrace) addRecord() {
 	}
 	use := trace.findUse(func(use *idUse) bool {
 		requested := listPoolNames(use.request.ListItems())
-		return slices.Contains(requested, pools[0]) && includesPools(pools, requested)
+		// Only an amendment adds pools to a record.
+		return slices.Contains(requested, pools[0]) && includesPools(pools, requested) && (!trace.probe.IsSoldOut || includesPools(requested, pools))
 	})
 	if use == nil {
 		use = &idUse{attemptIndex: -1, proofIndex: -1}
@@ -134,6 +138,9 @@ func (trace *useTrace) addRecord() {
 			use.attemptIndex, use.proofIndex = erased.attemptIndex, unknownIndex
 		}
 		trace.uses, trace.current = append(trace.uses, use), use
+	}
+	if trace.probe.IsSoldOut {
+		use.pools, use.optionPools = nil, pools
 	}
 	if use.isRecorded = true; len(use.optionPools) > 0 {
 		pools = slices.DeleteFunc(slices.Clone(pools), func(pool string) bool { return slices.Contains(use.optionPools, pool) })

@@ -139,6 +139,11 @@ func (s *settlement) selectLastUse(group *callGroup) error {
 		}
 		if isSelected {
 			selected = append(selected, call)
+		} else if !call.IsUncertain() && !call.IsDecision() { // Its earlier attempts belong to the same use.
+			key := makeAttemptKey(&call.Request)
+			selected = slices.DeleteFunc(selected, func(attempt RecordedCall) bool {
+				return attempt.IsUncertain() && makeAttemptKey(&attempt.Request) == key
+			})
 		}
 	}
 	group.calls, group.continuesRecord = selected, use != nil && use.isRecorded

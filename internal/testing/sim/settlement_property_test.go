@@ -26,44 +26,54 @@ type orderWorkload struct {
 	// callsByID holds the acknowledged calls of each id's last use, and erasedGrants the requests of earlier uses.
 	callsByID    map[string][]*Call
 	erasedGrants []protocol.Request
+	// hasRetries adds lines for unanswered attempts, writes that take no units, and choices over deleted pools.
+	hasRetries      bool
+	refusedRequests []protocol.Request
 }
 
 func TestSettlementReproducesRandomOrders(t *testing.T) {
-	runSeeds(t, longtest.SelectSweep[uint64](64, 128), func(t *testing.T, seed uint64) {
-		// One site loses its deletions too, and the other site of two keeps them.
-		siteCount := 1 + int(seed%2)
-		workload := newOrderWorkload(t, seed, siteCount)
-		isCompacted := seed%8 >= 5
-		if !isCompacted {
-			workload.cluster.EventRetention = time.Hour
-		}
-		workload.sendCalls(40)
-		firstLineIndex := len(workload.lines) * workload.random.IntN(2)
-		workload.sendCalls(workload.random.IntN(80))
-		workload.RunFor(witnessDelay)
-		restoreDisks := workload.BackUpDisks(workload.ListSiteNodes(0))
-		workload.dropCopyMessages(0)
-		workload.sendCalls(workload.random.IntN(120))
-		workload.RunFor(witnessDelay)
-		orders, totals := workload.readOrders(), workload.readTotals()
+	runSeeds(t, longtest.SelectSweep[uint64](64, 128), func(t *testing.T, seed uint64) { checkRandomOrders(t, seed, false) })
+}
 
-		workload.network.observePacket = nil
-		if siteCount == 1 {
-			workload.rollBackSite(restoreDisks)
-		} else {
-			workload.replaceSite(0)
-		}
-		// Once a compaction has dropped an earlier use, its lines can be ambiguous without its grant.
-		if _, err := workload.Settle(disaster.SettleOptions{Calls: workload.lines[firstLineIndex:], IsDryRun: true}); isCompacted && strings.Contains(fmt.Sprint(err), "is ambiguous: remove") {
-			firstLineIndex = 0
-		}
-		workload.settleWithInterruptions(workload.lines[firstLineIndex:])
-		for id, order := range workload.readOrders() {
-			workload.require(reflect.DeepEqual(order, orders[id]), "id=%q has order=%s, expected %s after lines:\n%s", id, formatOrder(order), formatOrder(orders[id]), workload.formatLines(id))
-		}
-		workload.require(reflect.DeepEqual(workload.readTotals(), totals), "totals=%v, expected %v", workload.readTotals(), totals)
-		workload.expectAcknowledgedReplays()
-	})
+func TestSettlementReproducesRandomOrdersWithRetries(t *testing.T) {
+	runSeeds(t, longtest.SelectSweep[uint64](32, 64), func(t *testing.T, seed uint64) { checkRandomOrders(t, seed, true) })
+}
+
+func checkRandomOrders(t *testing.T, seed uint64, hasRetries bool) {
+	// One site loses its deletions too, and the other site of two keeps them.
+	siteCount := 1 + int(seed%2)
+	workload := newOrderWorkload(t, seed, siteCount)
+	workload.hasRetries = hasRetries
+	isCompacted := seed%8 >= 5
+	if !isCompacted {
+		workload.cluster.EventRetention = time.Hour
+	}
+	workload.sendCalls(40)
+	firstLineIndex := len(workload.lines) * workload.random.IntN(2)
+	workload.sendCalls(workload.random.IntN(80))
+	workload.RunFor(witnessDelay)
+	restoreDisks := workload.BackUpDisks(workload.ListSiteNodes(0))
+	workload.dropCopyMessages(0)
+	workload.sendCalls(workload.random.IntN(120))
+	workload.RunFor(witnessDelay)
+	orders, totals := workload.readOrders(), workload.readTotals()
+
+	workload.network.observePacket = nil
+	if siteCount == 1 {
+		workload.rollBackSite(restoreDisks)
+	} else {
+		workload.replaceSite(0)
+	}
+	// Once a compaction has dropped an earlier use, its lines can be ambiguous without its grant.
+	if _, err := workload.Settle(disaster.SettleOptions{Calls: workload.lines[firstLineIndex:], RefusedRequests: workload.refusedRequests, IsDryRun: true}); isCompacted && strings.Contains(fmt.Sprint(err), "is ambiguous: remove") {
+		firstLineIndex = 0
+	}
+	workload.settleWithInterruptions(workload.lines[firstLineIndex:])
+	for id, order := range workload.readOrders() {
+		workload.require(reflect.DeepEqual(order, orders[id]), "id=%q has order=%s, expected %s after lines:\n%s", id, formatOrder(order), formatOrder(orders[id]), workload.formatLines(id))
+	}
+	workload.require(reflect.DeepEqual(workload.readTotals(), totals), "totals=%v, expected %v", workload.readTotals(), totals)
+	workload.expectAcknowledgedReplays()
 }
 
 func newOrderWorkload(t *testing.T, seed uint64, siteCount int) *orderWorkload {
@@ -92,7 +102,7 @@ func (scenario *scenario) rollBackSite(restoreDisks func()) {
 func (workload *orderWorkload) settleWithInterruptions(lines []disaster.RecordedCall) {
 	err := errInterrupted
 	for workload.loss.interruptProbability = 0.03; errors.Is(err, errInterrupted); workload.loss.interruptProbability *= 0.8 {
-		_, err = workload.Settle(disaster.SettleOptions{Calls: lines})
+		_, err = workload.Settle(disaster.SettleOptions{Calls: lines, RefusedRequests: workload.refusedRequests})
 	}
 	for _, id := range workload.ids {
 		workload.require(err == nil || !strings.Contains(err.Error(), id), "err=%v after lines:\n%s", err, workload.formatLines(id))
@@ -121,8 +131,13 @@ func (workload *orderWorkload) replacePool() {
 	workload.addLine(request, nil)
 	workload.livePools = slices.Delete(workload.livePools, index, index+1)
 	workload.createPool()
-	for _, id := range workload.ids {
-		if calls := workload.callsByID[id]; len(calls) > 0 && workload.readOrder(id).Outcome == 0 {
+	for index, id := range workload.ids {
+		isClosed := slices.ContainsFunc(workload.refusedRequests, func(request protocol.Request) bool {
+			return request.ID == id && request.Operation != protocol.OperationGrant
+		})
+		if isClosed && workload.readOrder(id).Outcome != protocol.OutcomeGranted { // A settlement ignores the refusal that keeps it closed.
+			workload.ids[index] = workload.MakeID(0)
+		} else if calls := workload.callsByID[id]; len(calls) > 0 && workload.readOrder(id).Outcome == 0 {
 			workload.erasedGrants, workload.callsByID[id] = append(workload.erasedGrants, calls[0].Request), nil
 		}
 	}
@@ -136,8 +151,14 @@ func (workload *orderWorkload) sendCalls(count int) {
 			workload.replacePool()
 		case drawBool(workload.random, 0.05) && len(workload.erasedGrants) > 0: // A queue delivers it again, and it reaches no shard.
 			workload.addLine(drawElement(workload.random, workload.erasedGrants), &protocol.Response{Code: protocol.CodeTimeout})
+		case order.Outcome == 0 && workload.hasRetries && drawBool(workload.random, 0.5):
+			workload.sendWithRetry(workload.drawChoice(id))
 		case order.Outcome == 0:
 			workload.sendWrite(workload.drawGrant(id))
+		case workload.hasRetries && drawBool(workload.random, 0.2):
+			workload.sendWithRetry(workload.drawIneffectiveWrite(&order))
+		case workload.hasRetries && order.Remaining > 0 && drawBool(workload.random, 0.3):
+			workload.sendWithRetry(drawElement(workload.random, []protocol.Request{workload.drawEdit(&order), workload.drawEdit(&order), makeRelease(id, "", 0)}))
 		case order.Remaining > 0 && drawBool(workload.random, 0.1):
 			workload.addLine(workload.drawAddition(id), &protocol.Response{Code: protocol.CodeTimeout})
 		case order.Remaining > 0:
@@ -173,6 +194,50 @@ func (workload *orderWorkload) sendWrite(request protocol.Request) {
 	call = workload.expectCode(protocol.CodeOK, 0, proof)
 	workload.addLine(proof, new(call.Response))
 	workload.callsByID[request.ID] = append(workload.callsByID[request.ID], call)
+}
+
+// sendWithRetry can list an unanswered attempt before the final response, and after it.
+func (workload *orderWorkload) sendWithRetry(request protocol.Request) {
+	addAttempt := func(probability float64) {
+		if drawBool(workload.random, probability) {
+			workload.addLine(request, &protocol.Response{Code: protocol.CodeTimeout})
+		}
+	}
+	addAttempt(0.6)
+	call := workload.Execute(0, request)
+	workload.require(call.IsFinal(), "%v, expected a final response", call)
+	if call.Response.Code == protocol.CodeOK || call.Response.Code == protocol.CodeSoldOut {
+		workload.addLine(request, new(call.Response))
+		workload.callsByID[request.ID] = append(workload.callsByID[request.ID], call)
+	} else {
+		workload.refusedRequests = append(workload.refusedRequests, request)
+	}
+	addAttempt(0.3)
+}
+
+// drawChoice has one live option, and can have deleted ones.
+func (workload *orderWorkload) drawChoice(id string) protocol.Request {
+	pools := slices.DeleteFunc(slices.Clone(workload.allPools[1:]), func(pool string) bool { return slices.Contains(workload.livePools, pool) })
+	pools = append(pools[max(0, len(pools)-3):], drawElement(workload.random, workload.livePools))
+	workload.random.Shuffle(len(pools), func(left, right int) { pools[left], pools[right] = pools[right], pools[left] })
+	quantity := drawElement(workload.random, []int64{2, 3, 4, 5000})
+	return makeChoice(id, quantity, quantity, pools...)
+}
+
+// drawIneffectiveWrite returns a request that changes no units now. Most of them would after an addition.
+func (workload *orderWorkload) drawIneffectiveWrite(order *protocol.Grant) protocol.Request {
+	id, callID := order.ID, fmt.Sprint(workload.makeCallID(), "-", len(workload.refusedRequests))
+	requests := []protocol.Request{makePoolGrant(id, drawElement(workload.random, workload.livePools), 9+int64(len(workload.lines)))}
+	if order.Remaining == 0 {
+		return drawElement(workload.random, append(requests, makeRelease(id, callID, 0)))
+	}
+	item := drawElement(workload.random, listOrderItems(order))
+	release := protocol.Request{Operation: protocol.OperationRelease, ID: id, ReleaseID: callID, Pool: item.Pool}
+	if item.Remaining == 0 {
+		return release
+	}
+	release.Quantity = item.Remaining + 1
+	return drawElement(workload.random, append(requests, release, makeAmendment(id, callID, map[string]int64{item.Pool: -release.Quantity})))
 }
 
 func (workload *orderWorkload) makeCallID() string { return fmt.Sprint("call-", len(workload.lines)) }
