@@ -15,12 +15,16 @@ The parser dropped a refusal that is no outcome, so nothing showed that the atte
 ## Fix
 
 The command drops every unanswered line whose request has a refusal that holds for all attempts, in any order of the lines. The shard skips one for which it has a saved refusal, or a line with a result.
-The second rule is in the shard because only that knows whether an empty release can be another scope's. For that reason `cancelled` and `grant_not_found` drop no attempt either.
+The second rule is in the shard because only that knows whether an empty release can be another scope's. For that reason `cancelled` and `grant_not_found` drop only the attempts of a call with an id of its own.
 
 The command also drops the unanswered grants of an id whose record has a pool that no listed deletion can have removed. Skipping every mismatch was rejected: after an unanswered deletion, the attempt can be the grant that a bare confirm belongs to.
 
-Cost: one more request for the ids that have an unanswered grant.
+The fuzzer then found two more cases. A removal by another scope's token, which had got `grant_not_found`, emptied the grant. An unanswered removal now needs the same proof as a release, if another scope can have sent it.
+And a live pool was deleted with its orders: its deletion's retry had got `pool_in_use`, but the replay of a `pool_not_found` from before its creation counted as the proof of the attempt. That refusal now answers the attempts before it.
+Such a replay still counts as the proof of a deletion that has no response at all.
+
+Cost: one more request for the ids that have an unanswered grant. If restricted tokens share ids, an unanswered removal is left to its repeat.
 
 ## Test
 
-`TestSettlementSkipsAnAttemptWhoseRetryTookNoUnits`, `TestSettlementSkipsAnUnansweredGrantOfADecidedID`, `TestSettlementSkipsARefusedCreation`, `TestRecordedRefusalHoldsForAllAttempts`, `TestSettlementReproducesRandomOrdersWithRetries`.
+`TestSettlementSkipsAnAttemptWhoseRetryTookNoUnits`, `TestSettlementSkipsAnUnansweredGrantOfADecidedID`, `TestSettlementSkipsARefusedCreation`, `TestReplayedNotFoundProvesNoRefusedDeletion`, `TestSettlementSkipsAnUnansweredRemovalThatAnotherScopeMayHaveSent`, `TestRecordedRefusalHoldsForAllAttempts`, `TestSettlementReproducesRandomOrdersWithRetries`.

@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/escrowd/escrowd/internal/cluster/topology"
+import (
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
 
 //go:generate go tool msgp -file recovery.go -io=false -tests=false
 //msgp:vartuple RecoveryRequest RecoveryReport StoredLog RecoveryPool Settlement Import ImportedCall ImportResult Retirement
@@ -281,8 +285,12 @@ func (call *ImportedCall) IsSuccess() bool {
 	return call.Response == nil || call.Response.Code == CodeOK
 }
 
-// IsUnprovenReturn reports whether the write is a release or a cancel without a body that shows which grant it has found.
+// IsUnprovenReturn reports whether the write is a release or a cancel without a body that shows which grant it has found,
+// or an unanswered amendment that only removes units.
 func (call *ImportedCall) IsUnprovenReturn() bool {
+	if call.Request.Operation == OperationAmend {
+		return call.IsUncertain() && !slices.ContainsFunc(call.Request.ListItems(), func(item Item) bool { return item.Quantity > 0 })
+	}
 	return (call.Request.Operation == OperationRelease || call.Request.Operation == OperationCancel) && (call.Response == nil || call.IsUncertain())
 }
 

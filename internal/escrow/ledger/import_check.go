@@ -28,11 +28,11 @@ func (current *importer) isReportedAsReleased() bool {
 	return slices.ContainsFunc(current.imported.Calls, func(call protocol.ImportedCall) bool { return call.GetRefusingState() == protocol.StateReleased })
 }
 
-// mayBeForeignReturn reports whether call is an unanswered cancel or release that may never have reached the grant. Only
+// mayBeForeignReturn reports whether call is an unanswered cancel, release or removal that may never have reached the grant. Only
 // the grant itself, and no closure for another scope, refuses a write as released.
 func (current *importer) mayBeForeignReturn(call *protocol.ImportedCall) bool {
 	return current.mayHaveForeignCalls && call.IsUncertain() && call.IsUnprovenReturn() &&
-		(call.Request.Operation != protocol.OperationRelease || !slices.ContainsFunc(current.imported.Calls, func(refusal protocol.ImportedCall) bool {
+		(call.Request.Operation == protocol.OperationCancel || !slices.ContainsFunc(current.imported.Calls, func(refusal protocol.ImportedCall) bool {
 			return refusal.GetRefusingState() == protocol.StateReleased && refusal.Response.Grant.State != protocol.StateNone
 		}))
 }

@@ -123,12 +123,14 @@ func (s *settlement) addRecordedPools() error {
 
 // addProvenDeletions applies an unanswered deletion if the last later response about its pool is pool_not_found.
 func (s *settlement) addProvenDeletions() {
-	proofLines := map[string]int{}
+	isAttempted, proofLines := map[string]bool{}, map[string]int{}
 	for index := range s.options.Calls {
 		switch call, request := &s.options.Calls[index], &s.options.Calls[index].Request; {
 		case request.Operation == protocol.OperationDeletePool && call.IsUncertain():
-			s.getPool(request.Pool).hasUncertainDeletion = true
-		case request.Operation == protocol.OperationDeletePool && !call.IsSuccess() && s.getPool(request.Pool).hasUncertainDeletion:
+			isAttempted[request.Pool], s.getPool(request.Pool).hasUncertainDeletion = true, true
+		case request.Operation == protocol.OperationDeletePool && !call.IsSuccess() && call.Response.Code == protocol.CodePoolInUse: // It answers the attempts.
+			isAttempted[request.Pool] = false
+		case request.Operation == protocol.OperationDeletePool && !call.IsSuccess() && isAttempted[request.Pool]:
 			proofLines[request.Pool] = cmp.Or(proofLines[request.Pool], call.LineNumber)
 		case request.Operation == protocol.OperationCreatePool || call.IsSuccess() && call.IsDecision() && !request.IsChoice():
 			for _, item := range request.ListItems() { // The pool was absent only before its creation.

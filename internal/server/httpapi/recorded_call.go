@@ -87,14 +87,15 @@ func (line *RecordedLine) convertToDeletion() {
 	line.Request = protocol.Request{Operation: protocol.OperationDeletePool, Pool: pool}
 }
 
-// isRefusalOfAllAttempts omits sold_out, which is an outcome, pool_closed, which is not saved, and cancelled and grant_not_found,
-// which can hold for the token's scope alone.
+// isRefusalOfAllAttempts omits sold_out, which is an outcome, and pool_closed, which is not saved.
 func isRefusalOfAllAttempts(code string, request *protocol.Request, cluster *topology.Cluster) bool {
 	switch {
 	case request.Operation == protocol.OperationCreatePool:
 		return code == refusals[protocol.CodePoolExists].problem.code
 	case request.ID == "":
 		return false
+	case code == refusals[protocol.CodeCancelled].problem.code || code == refusals[protocol.CodeGrantNotFound].problem.code:
+		return request.ReleaseID != "" // It can hold for one scope alone, and another can send an equal request without an id of its own.
 	case code == problemInvalidRequest.code: // The durability can differ between attempts.
 		return !request.IsRemote || len(cluster.Sites) > 1
 	default:
@@ -199,6 +200,8 @@ func parseRecordedResponse(value jsontext.Value, operation protocol.Operation) (
 		response.Code = protocol.CodePoolNotFound
 	case body.Code == refusals[protocol.CodePoolDeleted].problem.code && operation == protocol.OperationCreatePool:
 		response.Code = protocol.CodePoolDeleted
+	case body.Code == refusals[protocol.CodePoolInUse].problem.code && operation == protocol.OperationDeletePool:
+		response.Code = protocol.CodePoolInUse
 	case slices.ContainsFunc(refusals[:], func(known refusal) bool { return known.problem != nil && known.problem.code == body.Code }):
 		return nil, false, nil
 	case body.Code != "":

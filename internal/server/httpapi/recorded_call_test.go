@@ -50,6 +50,7 @@ func FuzzParseRecordedCall(f *testing.F) {
 		{grant + `,"channel":""}`, "", true},
 		{grant + `,"response":{"outcome":"refused"}}`, "unknown outcome", false},
 		{`{"op":"confirm","grant_id":"a","response":{"outcome":"sold_out"}}`, "only for a grant", false},
+		{`{"op":"delete","pool":"show","response":{"code":"pool_in_use"}}`, "", true},
 		{`{"op":"delete"}`, "pool is required", false},
 	} {
 		line, err := ParseRecordedCall([]byte(test.line), cluster)
@@ -97,6 +98,10 @@ func TestRecordedRefusalHoldsForAllAttempts(t *testing.T) {
 		{release + `,"seat":7`, "invalid_request", false},
 		{release, "forbidden", false},
 		{release, "unavailable", false},
+		{release, "grant_not_found", true},
+		{`"op":"release","grant_id":"a"`, "grant_not_found", false},
+		{removal, "grant_not_found", true},
+		{removal, "cancelled", true},
 		{removal, "held", true},
 		{removal, "confirmed", true},
 		{`"op":"cancel","grant_id":"a","if_state":"held"`, "confirmed", true},

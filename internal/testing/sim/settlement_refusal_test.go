@@ -99,3 +99,23 @@ func TestSettlementSkipsARefusedCreation(t *testing.T) {
 	scenario.settle(options)
 	scenario.require(scenario.GetTotals("friday").Limit == 10, "limit=%d, expected 10", scenario.GetTotals("friday").Limit)
 }
+
+func TestReplayedNotFoundProvesNoRefusedDeletion(t *testing.T) {
+	scenario, id, restoreDisks := newFridayOrder(t, 1)
+	scenario.rollBackSite(restoreDisks)
+	deletion := protocol.Request{Operation: protocol.OperationDeletePool, Pool: "friday"}
+	// The last line is the replay of a refusal from before the pool's creation.
+	scenario.settle(makeFile(makeUnansweredCall(deletion), makeLine(deletion, &protocol.Response{Code: protocol.CodePoolInUse}),
+		makeLine(deletion, &protocol.Response{Code: protocol.CodePoolNotFound})))
+	scenario.expectOrder(id, protocol.StateConfirmed, 2)
+}
+
+func TestSettlementSkipsAnUnansweredRemovalThatAnotherScopeMayHaveSent(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 1, false)
+	id := scenario.MakeID(lostSite)
+	grant := scenario.recordWrite(lostSite, makeGrant(id, 3))
+	scenario.replaceSite(lostSite)
+	scenario.settle(makeSharedFile(grant, makeUnansweredCall(makeAmendment(id, "removal", map[string]int64{showPool: -1}))))
+	scenario.expectOrder(id, protocol.StateConfirmed, 3)
+}
