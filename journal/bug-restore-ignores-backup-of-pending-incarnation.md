@@ -12,3 +12,5 @@ After the loss of every disk, a restore from the saved files exited with 0, and 
 **Cost.** The restore then needs the new `cluster.toml` to be copied, as any other does.
 
 **Test.** `TestRestoreUsesTheBackupOfAnIncarnationThatSeemsPending` failed before. The original reproduction now loses none of its 30 orders.
+
+**Review.** On real nodes a model also restored with one and two sites after an attempt without `--from`, and after a further restore that the saved files lacked. No backed-up order was lost. The outdated file changed nothing in an intact cluster.

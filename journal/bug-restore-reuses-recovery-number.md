@@ -33,3 +33,4 @@ On real processes, with two copies of a backup, 5 of 60 cursors skipped events b
 
 **Review.** A model took real nodes through five recoveries, an upgrade from `121a5fa5`, a rollback, the finalization, a failover and an added shard. After each step it resumed every earlier cursor at each node and at the release's proxy,
 and ran both releases' `escrowd events`. No cursor was rejected, and none skipped or repeated an event. All 60 cursors of a lost recovery got `400`.
+A constructed cursor of 750 recovered shards passed a node, the proxy, nginx and HAProxy. One of 850 exceeds the 16 KiB of a request header.

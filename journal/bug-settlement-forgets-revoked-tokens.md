@@ -15,3 +15,5 @@ If that write fails, the token is still revoked.
 **Limit.** A token that was deleted in an editor or by `121a5fa5` leaves no entry. The runbook says to add one.
 
 **Test.** `TestSettlementCountsRevokedSellersAsPossibleSenders` failed before. Both reproductions on real processes now pass.
+
+**Review.** A model repeated both reproductions on real nodes, and the first with an entry that it had written as the runbook says. It found no bug.
