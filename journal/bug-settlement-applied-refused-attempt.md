@@ -23,8 +23,11 @@ The fuzzer then found two more cases. A removal by another scope's token, which 
 And a live pool was deleted with its orders: its deletion's retry had got `pool_in_use`, but the replay of a `pool_not_found` from before its creation counted as the proof of the attempt. That refusal now answers the attempts before it.
 Such a replay still counts as the proof of a deletion that has no response at all.
 
+The first version dropped a refused grant's attempt in every case. A model that reviewed it showed that the attempt can have succeeded before its pool's deletion. Without its line, that order's release was applied to
+the id's next order. A decision's attempt now stays if all its pools can have been deleted.
+
 Cost: one more request for the ids that have an unanswered grant. If restricted tokens share ids, an unanswered removal is left to its repeat.
 
 ## Test
 
-`TestSettlementSkipsAnAttemptWhoseRetryTookNoUnits`, `TestSettlementSkipsAnUnansweredGrantOfADecidedID`, `TestSettlementSkipsARefusedCreation`, `TestReplayedNotFoundProvesNoRefusedDeletion`, `TestSettlementSkipsAnUnansweredRemovalThatAnotherScopeMayHaveSent`, `TestRecordedRefusalHoldsForAllAttempts`, `TestSettlementReproducesRandomOrdersWithRetries`.
+`TestSettlementSkipsAnAttemptWhoseRetryTookNoUnits`, `TestSettlementSkipsAnUnansweredGrantOfADecidedID`, `TestSettlementSkipsARefusedCreation`, `TestReplayedNotFoundProvesNoRefusedDeletion`, `TestSettlementSkipsAnUnansweredRemovalThatAnotherScopeMayHaveSent`, `TestRefusedRetryAfterADeletionKeepsTheAttemptsUse`, `TestRecordedRefusalHoldsForAllAttempts`, `TestSettlementReproducesRandomOrdersWithRetries`.

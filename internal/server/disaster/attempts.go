@@ -24,12 +24,26 @@ func makeAttemptKey(request *protocol.Request) attemptKey {
 }
 
 // omitRefusedAttempts ignores the order of the lines, because a refusal holds for the earlier attempts and the later ones.
-func omitRefusedAttempts(calls []RecordedCall, refusedRequests []protocol.Request) []RecordedCall {
+// It removes only the calls that satisfy isSelected.
+func (s *settlement) omitRefusedAttempts(calls []RecordedCall, isSelected func(*RecordedCall) bool) []RecordedCall {
 	isRefused := map[attemptKey]bool{}
-	for index := range refusedRequests {
-		isRefused[makeAttemptKey(&refusedRequests[index])] = true
+	for index := range s.options.RefusedRequests {
+		isRefused[makeAttemptKey(&s.options.RefusedRequests[index])] = true
 	}
-	return slices.DeleteFunc(slices.Clone(calls), func(call RecordedCall) bool { return call.IsUncertain() && isRefused[makeAttemptKey(&call.Request)] })
+	return slices.DeleteFunc(slices.Clone(calls), func(call RecordedCall) bool {
+		return call.IsUncertain() && isRefused[makeAttemptKey(&call.Request)] && isSelected(&call)
+	})
+}
+
+// isLastingDecision reports whether call's record would still exist. Otherwise call can have succeeded before a deletion and
+// a refused retry, and it can be the only sign of that use of its id.
+func (s *settlement) isLastingDecision(call *RecordedCall) bool {
+	return s.hasLastingPool(listPoolNames(call.Request.ListItems()))
+}
+
+// hasLastingPool reports whether no listed deletion can have removed one of pools.
+func (s *settlement) hasLastingPool(pools []string) bool {
+	return slices.ContainsFunc(pools, func(name string) bool { return !s.getPool(name).IsDeleted && !s.getPool(name).hasUncertainDeletion })
 }
 
 func isUncertainGrant(call RecordedCall) bool {
@@ -43,7 +57,7 @@ func (s *settlement) omitRedundantGrants(groups []*callGroup) error {
 		return err
 	}
 	for _, group := range groups {
-		if slices.ContainsFunc(group.probe.Pools, func(name string) bool { return !s.getPool(name).IsDeleted && !s.getPool(name).hasUncertainDeletion }) {
+		if s.hasLastingPool(group.probe.Pools) {
 			group.calls = slices.DeleteFunc(group.calls, isUncertainGrant)
 		}
 	}

@@ -179,7 +179,7 @@ func (s *settlement) needsMint(call RecordedCall) bool {
 
 // planCalls returns the imports that the frozen shards need for calls.
 func (s *settlement) planCalls(calls []RecordedCall) (imports []*plannedImport, err error) {
-	groups, err := s.groupCalls(calls)
+	groups, err := s.groupCalls(s.omitRefusedAttempts(calls, s.isLastingDecision))
 	if err == nil {
 		err = s.selectLastUses(groups)
 	}

@@ -119,3 +119,16 @@ func TestSettlementSkipsAnUnansweredRemovalThatAnotherScopeMayHaveSent(t *testin
 	scenario.settle(makeSharedFile(grant, makeUnansweredCall(makeAmendment(id, "removal", map[string]int64{showPool: -1}))))
 	scenario.expectOrder(id, protocol.StateConfirmed, 3)
 }
+
+// The attempt has succeeded. Its retry follows the deletion, and gets pool_not_found or id_conflict.
+func TestRefusedRetryAfterADeletionKeepsTheAttemptsUse(t *testing.T) {
+	scenario, _, restoreDisks := newFridayOrder(t, 1)
+	id := scenario.MakeID(0)
+	scenario.rollBackSite(restoreDisks)
+	attempt := makePoolGrant(id, "friday", 2)
+	options := makeFile(makeUnansweredCall(attempt), makeLine(makeRelease(id, "", 0), &protocol.Response{Code: protocol.CodeOK, Released: 2}),
+		makeLine(makeForcedDeletion("friday"), nil), makeLine(makeGrant(id, 2), nil))
+	options.RefusedRequests = []protocol.Request{attempt}
+	scenario.settle(options)
+	scenario.expectOrder(id, protocol.StateConfirmed, 2)
+}
