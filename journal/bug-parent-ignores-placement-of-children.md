@@ -35,4 +35,7 @@ A second model ran this on real processes, and found that [rounds could be postp
 Now demand alone decides once the sales exceed both the placed shares and the rest. The placed child then has no more of the parent than in that release.
 A gradual change failed: the rounds became rare before the units had moved. `TestOversubscribedParentFollowsTheDemandForAnAutomaticChild` failed before, and `TestSoldOutSiblingLeavesTheParentToAPlacedChild` checks that refused requests do not count.
 
+**A large request.** One small placed child disabled the parent's restore, since its rounds took the drained distribution as their prior. A donor regained 200 of the parent and 983 of the child.
+Those rounds now assume equal shares of the rest, which also ends a creation's weights for it. `TestSitesRegainTheRestOfAParentAfterALargeRequest` failed before.
+
 It also rolled a loaded cluster with placed children from the previous release, back and forward again, with kills and compactions. The audits balanced, and the replays were identical.

@@ -120,7 +120,7 @@ func (pool *Pool) followPlacementCall(now time.Duration) {
 	}
 	if now >= pool.restoreAt && (len(placement.siteWeights) > 0 || len(pool.Account.ListPlacedDescendants()) > 0) {
 		pool.endRestore()
-		pool.startCallRounds(now, false)
+		pool.startCallRounds(now, len(placement.siteWeights) == 0) // The current distribution is the drained one.
 	}
 }
 

@@ -190,6 +190,21 @@ func checkParentRegainsUnits(t *testing.T, seed uint64) {
 	scenario.finish()
 }
 
+func TestSitesRegainTheRestOfAParentAfterALargeRequest(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}}, 6000)
+		scenario.expectCode(protocol.CodeOK, 0, makeChild("placed", showPool, 100))
+		scenario.expectCode(protocol.CodeOK, 0, makeChild("automatic", showPool, 5900))
+		scenario.placeChild("placed", "placement", 1)
+		grant := scenario.expectCode(protocol.CodeOK, 0, makePoolGrant(scenario.MakeID(0), "automatic", 5500))
+		scenario.expectCode(protocol.CodeOK, 0, makeRelease(grant.Request.ID, "", 0))
+		scenario.RunFor(2 * placementTimeout)
+		scenario.expectNoMessagesWhileIdle()
+		scenario.expectGrantInCut(1, "automatic", 800)
+		scenario.finish()
+	})
+}
+
 // The placed child's limit leaves the parent's other children 0 or 100 units.
 func TestOversubscribedParentFollowsTheDemandForAnAutomaticChild(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
