@@ -38,4 +38,7 @@ A gradual change failed: the rounds became rare before the units had moved. `Tes
 **A large request.** One small placed child disabled the parent's restore, since its rounds took the drained distribution as their prior. A donor regained 200 of the parent and 983 of the child.
 Those rounds now assume equal shares of the rest, which also ends a creation's weights for it. `TestSitesRegainTheRestOfAParentAfterALargeRequest` failed before.
 
+**Many children.** Each new child made the origin list every placed sibling. Beside 8,000 of them, an import of 8,000 more failed with timeouts. The check now stops at the first, and that import takes 5.8 s,
+against 4.6 s in the previous release. `TestRegistrationOfAChildDoesNotReadEveryPlacedSibling` failed before.
+
 It also rolled a loaded cluster with placed children from the previous release, back and forward again, with kills and compactions. The audits balanced, and the replays were identical.

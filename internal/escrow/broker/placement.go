@@ -118,7 +118,7 @@ func (pool *Pool) followPlacementCall(now time.Duration) {
 			pool.startCallRounds(now, len(call.SiteWeights) == 0)
 		}
 	}
-	if now >= pool.restoreAt && (len(placement.siteWeights) > 0 || len(pool.Account.ListPlacedDescendants()) > 0) {
+	if now >= pool.restoreAt && (len(placement.siteWeights) > 0 || pool.Account.HasPlacedDescendant()) {
 		pool.endRestore()
 		pool.startCallRounds(now, len(placement.siteWeights) == 0) // The current distribution is the drained one.
 	}

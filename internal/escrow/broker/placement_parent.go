@@ -24,7 +24,7 @@ func (pool *Pool) FollowDescendant(now time.Duration, descendant *Pool) {
 
 // FollowChildren starts rounds if the weights of descendants apply to the pool.
 func (pool *Pool) FollowChildren(now time.Duration) {
-	if pool.isAutomatic() && len(pool.Account.ListPlacedDescendants()) > 0 {
+	if pool.isAutomatic() && pool.Account.HasPlacedDescendant() {
 		pool.extendCallRounds(now, false)
 	}
 }

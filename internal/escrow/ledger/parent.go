@@ -20,7 +20,17 @@ func (ledger *Ledger) GetAncestors(name string) []string { return ledger.GetPool
 
 // ListPlacedDescendants returns the descendants with committed weights, except those under another such descendant.
 // Every shard has them, because a placement call reaches all.
-func (pool *Pool) ListPlacedDescendants() (descendants []*Pool) {
+func (pool *Pool) ListPlacedDescendants() []*Pool { return slices.Collect(pool.yieldPlacedDescendants) }
+
+// HasPlacedDescendant stops at the first, since it is called for each new child.
+func (pool *Pool) HasPlacedDescendant() bool {
+	for range pool.yieldPlacedDescendants {
+		return true
+	}
+	return false
+}
+
+func (pool *Pool) yieldPlacedDescendants(yield func(*Pool) bool) {
 	minRank := hashAncestors(append([]string{pool.Name}, pool.GetAncestors()...))
 	maxRank := minRank
 	if !pool.HasParent() {
@@ -30,11 +40,10 @@ func (pool *Pool) ListPlacedDescendants() (descendants []*Pool) {
 	for key := range pool.ledger.rows.GetIndex(placedChildIndex).RangeKeysBetween(minRank, maxRank) {
 		candidate := pool.ledger.GetPool(getPoolName(key))
 		level := slices.Index(candidate.GetAncestors(), pool.Name)
-		if level >= 0 && !candidate.IsDeleted() && isPlaced(candidate.Name) && !slices.ContainsFunc(candidate.GetAncestors()[:level], isPlaced) {
-			descendants = append(descendants, candidate)
+		if level >= 0 && !candidate.IsDeleted() && isPlaced(candidate.Name) && !slices.ContainsFunc(candidate.GetAncestors()[:level], isPlaced) && !yield(candidate) {
+			return
 		}
 	}
-	return descendants
 }
 
 func getChildRowKey(parent, child string) string { return childRowPrefix + parent + "\x00" + child }
