@@ -10,4 +10,7 @@
 
 **Cost.** Half of the row limit is unused. A shard at the end of its record log never sells again.
 
+**Still open.** An index entry has 40 bits for an offset. A wider one costs memory for every id, and a shard cannot restart its offsets, which its replicas, copies and backups compare.
+That takes about 10 billion changes in one shard, so it was not attempted (`TestKnownBugShardAtTheEndOfItsRecordOffsetsRefusesGrants`).
+
 **Test.** `TestFormatLimitsRaiseTheSpaceLevel`, which sets the sizes, and `TestEachSpaceLevelRefusesOnlyItsWrites`.

@@ -26,7 +26,11 @@ the latest round trip would do so after every overload. No call of 8 seeds each 
 ## Still open
 
 A node that has just started has measured nothing, so a distant site looks exactly like one that is cut off, which must be reported after 1 s. About 3% of its calls in 30 s failed
-(`TestKnownBugFirstCallsOfARestartedNodeFailOnSlowLinks`). Every starting node could query every site, which was not tried.
-At 1,400 ms about half of the calls got `503 timeout`, probably because the round trips of a lease exceed the call's timeout.
+(`TestKnownBugFirstCallsOfARestartedNodeFailOnSlowLinks`).
+At 1,400 ms about half of the calls got `503 timeout`, probably because the round trips of a lease exceed the call's timeout (`TestKnownBugLeasesOutlastACallOnTheSlowestLinks`).
+
+**An attempt** made a starting node query one node of every other site, once a second for 3 s. Half of the seeds still failed at 900 ms: a response to the previous process's query gave a negative round trip,
+which then stood as the shortest. With those ignored, four of four passed. But `TestLargeRequestIsGrantedIfThePushedReportIsLost` then got `rights_unreachable` in 3 of its 64 seeds, at an ordinary 160 ms,
+so both changes were dropped. That failure was not traced. One guess is that the responses name a serving shard, which later counts as a fallback broker of a site that is cut off.
 
 A second model reviewed the wait for a round trip on real processes. With 80 ms, a cut was reported within 0.95 s, also after the whole site had been paused.

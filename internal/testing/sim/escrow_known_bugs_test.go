@@ -105,6 +105,14 @@ func TestKnownBugFirstCallsOfARestartedNodeFailOnSlowLinks(t *testing.T) {
 	})
 }
 
+// See journal/bug-parked-report-was-no-reply.md.
+func TestKnownBugLeasesOutlastACallOnTheSlowestLinks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected sold_out", func(t *testing.T) {
+		requireRefusalsOnIdleRoutes(t, 0, 1400*time.Millisecond, 1400*time.Millisecond)
+	})
+}
+
 // See journal/bug-timeouts-under-excess-demand.md.
 func TestKnownBugExcessDemandOnVerySlowLinksIsDecided(t *testing.T) {
 	longtest.SkipByDefault(t)
