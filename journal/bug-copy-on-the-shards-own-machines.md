@@ -35,3 +35,7 @@ It measures again after each change of the configuration. The move is an ordinar
 **Not covered.** While no distant site responds, and for up to a minute afterwards, the region holds its own copies, and the status is healthy. So it does if its sites are over 5 ms apart.
 
 **Tests.** `TestCopyLeavesASiteInItsShardsRegion` and `TestReplacementOfAHolderAvoidsTheShardsRegion` fail without the fix. `TestKnownBugRegionThatIsCutOffHoldsItsOwnCopies` shows the rest.
+
+**Review.** A second model found in the simulator that a response to a query from before a cut counted as a slow round trip. In sites of four or more nodes, a near site then counted as distant for the rest of the leadership:
+the copy stayed in its region, or moved needlessly inside one. A response to a repeated query is now no sample, and restarts the rounds. Both `TestLateResponsesAfterACut…` tests fail without that.
+One attempt on real processes did not show the bug. On those, 12 shards began 15 sessions in 32 s with round trips of 1 to 12 ms, and 16 without a delay on a busy disk. No grant was lost.

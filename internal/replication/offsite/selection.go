@@ -35,8 +35,8 @@ type selection struct {
 	// holderSites caches ListHolderSites of holderSitesCluster.
 	holderSites        []int
 	holderSitesCluster *topology.Cluster
-	// queriedAt has the nodes that owe a response, and distances is by site index.
-	queriedAt map[topology.NodeID]time.Duration
+	pendingQueries     map[topology.NodeID]pendingQuery
+	// distances is by site index.
 	distances map[int]siteDistance
 }
 

@@ -79,7 +79,7 @@ func NewSender(config *Config, id protocol.CopyID, term uint64, log LeaderLog) *
 	return &Sender{
 		config: config, log: log, reader: Reader{log, config.Retention, config.Executor}, id: id,
 		sessionID: protocol.CopySession{Term: term}, holderTimeout: minHolderTimeout,
-		selection: selection{queriedAt: map[topology.NodeID]time.Duration{}, distances: map[int]siteDistance{}},
+		selection: selection{pendingQueries: map[topology.NodeID]pendingQuery{}, distances: map[int]siteDistance{}},
 	}
 }
 

@@ -20,18 +20,33 @@ type siteDistance struct {
 	sampleCount int
 }
 
+// pendingQuery is the earliest query since a node's last response.
+type pendingQuery struct {
+	sentAt     time.Duration
+	isRepeated bool
+}
+
 func (s *Sender) sendQuery(node topology.NodeID) {
-	if _, isPending := s.queriedAt[node]; !isPending { // A response may be to the earliest query.
-		s.queriedAt[node] = s.now
+	query, isPending := s.pendingQueries[node]
+	if query.isRepeated = isPending; !isPending {
+		query.sentAt = s.now
 	}
+	s.pendingQueries[node] = query
 	s.config.Send(node, protocol.CopyMessage{Kind: protocol.CopyQuery, ID: s.id, Session: s.sessionID})
 }
 
 func (s *Sender) recordQueryResponse(node topology.NodeID) {
-	if queriedAt, isPending := s.queriedAt[node]; isPending {
-		delete(s.queriedAt, node)
-		distance := s.distances[node.GetSiteIndex()]
-		s.distances[node.GetSiteIndex()] = siteDistance{distance.isNear || s.now-queriedAt < maxRegionRoundTrip, distance.sampleCount + 1}
+	query, isPending := s.pendingQueries[node]
+	delete(s.pendingQueries, node)
+	switch siteIndex := node.GetSiteIndex(); {
+	case !isPending:
+	case s.now-query.sentAt < maxRegionRoundTrip:
+		s.distances[siteIndex] = siteDistance{isNear: true}
+	case !query.isRepeated:
+		s.distances[siteIndex] = siteDistance{s.isNear(node), s.distances[siteIndex].sampleCount + 1}
+	case s.session != nil && s.needsDistanceQuery(siteIndex):
+		// The delay can be the duration of a cut, so it is no sample (Karn's algorithm). The rounds restart to get one.
+		s.roundCount, s.queryAt = 0, min(s.queryAt, s.now+minCleanupInterval)
 	}
 }
 
