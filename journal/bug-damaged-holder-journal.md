@@ -44,3 +44,6 @@ A slot holds its record twice, so that one damaged block costs no consent. The f
 **Not covered.** A holder whose journal and slots are rolled back together, which is a restored disk.
 
 **Tests.** `TestRecoveryNeedsConsentIfAHoldersJournalAndSyncedStateBothLackTheLastFrame` fails in all three variants without the fix. `TestCopyReportsALostFrameButNoPowerLoss` cuts the power at each write.
+
+**Review.** A second model truncated a holder's journal and removed `*.synced` on real processes. `recover` asked for consent, where the earlier build lost the grant. Two sites under load showed no false doubt after 18 power losses of an ext4
+image, nor after upgrades from `121a5fa5` and rollbacks. In two pairs of runs each, the median of sequential remotely durable grants rose from 4.3–5.5 to 6.3–6.5 ms, and with a round trip of 60 ms from 71 to 74 ms.

@@ -49,3 +49,6 @@ A count of all frames would not do: repeated power losses during first flushes l
 
 **Tests.** `TestTwoWALsWithoutLastFrameAndBoundsLoseNoCommit` was the expected failure. `TestPowerLossesBeforeTheFirstBoundsMarkNoDisk` guards against a false mark,
 and `TestAssumptionTwoWALsWithoutLastFrameAndItsSlotLoseACommit` shows the rest.
+
+**Review.** A second model zeroed the last frames of two real voters and removed the file. The grant got `503`, and `404` on the earlier build. With one such voter it was kept. Power losses during first starts, and upgrades from formats 5 and 6, marked nothing.
+The former expected failure has kept its setup and assertion, and fails without the fix.

@@ -25,3 +25,6 @@ A pause between the two readings would look like a jump, so the boot clock is re
 as NTP alone usually does, the evidence is too late. `TestAssumptionMemorySnapshotBesideALaggingVoter` shows that loss.
 
 **Tests.** `TestVoterLosesItsProofAtAClockJump` and `TestOnlyAForwardJumpOfTheWallClockIsReported`. No hypervisor was tested.
+
+**Review.** A second model stepped a mocked wall clock in running processes under load: during a bootstrap, right after a boot, repeatedly, in one to three sites, and with `replicas = 1`. No grant was lost, and no vouch was needed.
+A step on all nodes during a cut stopped the sites on both sides until it healed, and one beside a dead voter stopped its shards until that returned.

@@ -23,3 +23,7 @@ The first three are in `TestAssumptionRestoreThatKeepsEveryInodeIsNotMarked`. Ea
 | Overwrites in place and omits `canary*`, after a power loss has emptied `canary` | The same. Syncing the canary would narrow this to the first row, for a commit of the file system's journal per second on each busy node. That was not tried |
 | Is on a file system with neither birth times nor generations | A power loss at the time of the backup, on one that renumbers its inodes at a mount |
 | Deletes `origin` and `canary*` | `escrowd dev` and the fixtures of earlier releases, which delete exactly these files to declare a copy current. Another way to declare that would permit a fix, and was not built |
+
+## Review
+
+A second model repeated the restore, and cut the power of two loaded sites on such an ext4 image 18 times without a false mark. Remounts of overlayfs, tmpfs and a bind mount caused none either.

@@ -26,3 +26,6 @@ A false mark would make a power loss need an operator. So only three schemes cou
 
 **Tests.** `TestSiteOnSnapshotsInNewVolumesElectsNoLeader` loses an acknowledged write without the fix. `TestPowerLossOnCurrentVolumesNeedsNoVouch` and `TestVolumeIDsDifferOnlyBetweenVolumes` guard against false marks.
 All use a mock of sysfs or of the id. No cloud's volume was tested.
+
+**Review.** A second model repeated the restore and its control on real processes with a mocked sysfs. It only read that the id is saved at a start alone: if the ids of two voters' volumes change under running nodes, or while
+`121a5fa5` runs after a rollback, a power loss before their next start on this version needs a vouch.
