@@ -15,13 +15,16 @@ Only a response that lists the grant's units counted as evidence of the choice.
 The releases are evidence too. If they have returned every unit, each option gives the same counts, and the first known pool is taken, which need not be the lost choice.
 Otherwise they must show the pool and the whole requested quantity. A smaller quantity proves nothing: an unlisted release can have come first, and its repeat would return units again.
 
+A model that fuzzed the loss of one site later found two more refusals of this kind. An amendment's response lists a cart, which was not read. An option in it to which no amendment adds is now the choice, with its quantity.
+And an amendment that was refused as `released` no longer hides the evidence of the releases.
+
 **Still open:** any other unanswered choice that only releases prove is refused by its line. And if only a cancel or a read shows the `sold_out` of a cart of several items, its replay names no `pool`.
 The executions in which different items were short leave the same records and the same file, so any name would be a guess.
 The pool would have to be in the response to a cancel, which changes that response between releases and so breaks its replay during an upgrade.
 
 ## Test
 
-`TestReleasesShowTheResultOfAnUnansweredChoice`; for the cart, `TestKnownBugSoldOutThatOnlyACancelShowsNamesNoPool`.
+`TestReleasesShowTheResultOfAnUnansweredChoice`, `TestAmendmentShowsTheResultOfAnUnansweredChoice`; for the cart, `TestKnownBugSoldOutThatOnlyACancelShowsNamesNoPool`.
 
 ## A seed with the same symptom
 

@@ -97,6 +97,26 @@ func TestReleasesShowTheResultOfAnUnansweredChoice(t *testing.T) {
 	scenario.expectAllocated(map[string]int64{"stalls": 2, "circle": 2, showPool: 4})
 }
 
+func TestAmendmentShowsTheResultOfAnUnansweredChoice(t *testing.T) {
+	scenario := newVenue(t, 40, 20)
+	scenario.RunFor(witnessDelay)
+	scenario.dropCopyMessages(0)
+	amended, released := makeChoice(scenario.MakeID(0), 1, 3, "stalls", "circle"), makeChoice(scenario.MakeID(0), 1, 3, "stalls", "circle")
+	scenario.expectCode(protocol.CodeOK, 0, amended)
+	scenario.expectCode(protocol.CodeOK, 0, released)
+	exchange := scenario.recordWrite(0, makeAmendment(amended.ID, "exchange", map[string]int64{"stalls": -1, "circle": 2}))
+	refund := scenario.recordWrite(0, makeRelease(released.ID, "", 0))
+	refund.Response.Grant = protocol.Grant{} // The API's body has no pool.
+	refused := makeAmendment(released.ID, "late", map[string]int64{"circle": 1})
+	refusal := makeLine(refused, new(scenario.expectCode(protocol.CodeReleased, 0, refused).Response))
+	scenario.network.observePacket = nil
+	scenario.replaceSite(0)
+	scenario.settle(makeFile(makeUnansweredCall(amended), exchange, makeUnansweredCall(released), refund, refusal))
+	scenario.expectChosen("stalls", 3, amended)
+	scenario.expectOrder(released.ID, protocol.StateReleased, 0)
+	scenario.expectAllocated(map[string]int64{"stalls": 2, "circle": 2, showPool: 4})
+}
+
 // countPurgedEvents reads the feed of the home of id.
 func (scenario *scenario) countPurgedEvents(id, pool string) int {
 	query := &protocol.Query{Shard: scenario.getHome(id), PageSize: 1000}
