@@ -53,3 +53,9 @@ Beyond the CPU's capacity, wide choices are shed for as long as that load lasts,
 An idle cluster also sheds the queue if a transfer takes over 750 ms. `TestKnownBugBurstOfCartsIsShedOnSlowLinks` shows that.
 
 A second model reviewed the queue by reading, and found no bug. It restored the check that the repeat of a shed call is granted.
+
+## Review of the budget
+
+A second model sent 6,000 choices of 32 rows at the start of a cut, on real processes. None timed out, but their median was 1.4 s instead of 0.6 s, although a named row had local units:
+the budget also delayed the review at the end of the documented 250 ms. That one review of each call is now exempt, and the median is 0.5 s. The burst at 4,500 a second still recovers.
+`TestManyWaitingChoicesTakeFreeUnitsAtTheEndOfTheirWait` failed before.

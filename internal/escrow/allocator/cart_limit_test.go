@@ -107,3 +107,31 @@ func TestReviewsPerTickDoNotGrowWithTheWaitingChoices(t *testing.T) {
 		t.Errorf("optionCount=%d after the timeouts, expected 0", calls.slots.cartWaiters.optionCount)
 	}
 }
+
+func TestManyWaitingChoicesTakeFreeUnitsAtTheEndOfTheirWait(t *testing.T) {
+	const callCount = 450
+	linked := newLinkedShards(t)
+	rows := make([]string, protocol.MaxChoices-1)
+	for index := range rows {
+		rows[index] = fmt.Sprint("row-", index)
+		linked.createPool(rows[index], 100_000, false)
+	}
+	linked.getShard(linked.cluster.GetOrigin("local")).executeRequest(protocol.Request{
+		Operation: protocol.OperationCreatePool, Pool: "local", Quantity: 100_000, Query: &protocol.Query{SiteWeights: []int64{0, 1}},
+	})
+	linked.runFor(time.Second)
+	rows = append(rows, "local")
+	shard := linked.getShard(linked.cluster.GetBroker("local", 1))
+	shard.sendDelay = time.Hour
+	for index := range callCount {
+		shard.executeRequest(makeChoice(fmt.Sprint("order-", index), 1, rows...))
+	}
+	linked.runFor(retry.Resolution)
+	if parkedCount := len(shard.allocator.calls.parkedByID); parkedCount != callCount {
+		t.Fatalf("parkedCount=%d before ChoiceWaitTime, expected %d", parkedCount, callCount)
+	}
+	linked.runFor(timing.ChoiceWaitTime + retry.Resolution)
+	if parkedCount := len(shard.allocator.calls.parkedByID); parkedCount != 0 {
+		t.Errorf("parkedCount=%d after ChoiceWaitTime, expected 0", parkedCount)
+	}
+}

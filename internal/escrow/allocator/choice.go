@@ -211,7 +211,8 @@ func (decider *decider) parkChoice(current *call, options []option, selectedInde
 	limit := &decider.calls.slots.cartWaiters
 	parked.cart.optionCount = len(parked.request.Cart.Items)
 	limit.optionCount += parked.cart.optionCount
-	parked.choice.isAdmitted, parked.choice.nextReviewAt = true, limit.getNextReviewTime(decider.now.Monotonic)
+	parked.choice.isAdmitted = true
+	decider.scheduleReview(parked)
 	for _, other := range options {
 		for _, pool := range other.lineage {
 			if other.maxUnits >= current.request.Cart.MinQuantity && !slices.Contains(waitedPools, pool) {
@@ -223,6 +224,15 @@ func (decider *decider) parkChoice(current *call, options []option, selectedInde
 	}
 }
 
+// scheduleReview exempts one review of each call from the limit: that at the end of ChoiceWaitTime.
+func (decider *decider) scheduleReview(parked *call) {
+	now, state := decider.now.Monotonic, parked.choice
+	state.nextReviewAt = decider.calls.slots.cartWaiters.getNextReviewTime(now)
+	if waitEndsAt := parked.arrivedAt + timing.ChoiceWaitTime; now < waitEndsAt {
+		state.nextReviewAt = min(state.nextReviewAt, waitEndsAt)
+	}
+}
+
 // hasBetterOption reviews a parked choice at most once per tick.
 func (decider *decider) hasBetterOption(parked *call) bool {
 	return decider.now.Monotonic >= parked.choice.nextReviewAt && decider.reviewChoice(parked)
@@ -231,7 +241,7 @@ func (decider *decider) hasBetterOption(parked *call) bool {
 // reviewChoice reports whether a parked choice must restart.
 func (decider *decider) reviewChoice(parked *call) bool {
 	state := parked.choice
-	state.nextReviewAt = decider.calls.slots.cartWaiters.getNextReviewTime(decider.now.Monotonic)
+	decider.scheduleReview(parked)
 	options, _ := decider.listOptions(parked, false)
 	index, units := decider.selectOption(parked, options)
 	return index < 0 || state.selected != protocol.Item{Pool: options[index].lineage[0].name, Quantity: units}
