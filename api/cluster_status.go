@@ -15,7 +15,7 @@ const (
 	ShardDegraded = "degraded"
 	// ShardStopped means that nodes of the shard's site respond, and none of them serves it.
 	ShardStopped = "stopped"
-	// ShardUnreachable means that no node of the shard's site responds. It may be serving behind a cut.
+	// ShardUnreachable means that no node of the shard's site responds, or its leader does not. It may be serving behind a cut.
 	ShardUnreachable = "unreachable"
 )
 

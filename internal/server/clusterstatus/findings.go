@@ -51,6 +51,7 @@ func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (
 	missingNames := strings.Join(survey.formatNodes(missingVoters), ",")
 	isServing := newest.IsLeader() && newest.Problem == ""
 	isUnknown := func(voter topology.NodeID) bool { return survey.cluster.GetNode(voter) == nil }
+	mayLackLeader := func(replica replicaReport) bool { return replica.Role != "follower" || replica.Problem != "" }
 	switch {
 	case slices.ContainsFunc(slices.Concat(newest.Voters, newest.TransitionVoters), isUnknown): // Those were not asked, so they may serve.
 		if state = api.ShardUnreachable; isServing {
@@ -65,6 +66,11 @@ func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (
 			Problem: fmt.Sprintf("stopped: no quorum, because voters=%s are unreachable", missingNames),
 			Action:  "Start them, or repeat this command at one that runs. If their disks are gone, " + survey.formatRecovery(id),
 			Runbook: "two-dead-machines",
+		}
+	case len(missingVoters) > 0 && !slices.ContainsFunc(survey.shards[id].replicas, mayLackLeader):
+		return api.ShardUnreachable, api.Finding{
+			Problem: "unreachable: the followers have a leader, which does not respond to this node",
+			Action:  "Repeat this command. If it lasts, copy the latest cluster.toml to every host, and check the unreachable voter's links.", Runbook: "read-the-status",
 		}
 	case !isServing:
 		return api.ShardStopped, survey.diagnoseStop(id)

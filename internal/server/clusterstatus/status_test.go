@@ -148,3 +148,21 @@ func TestIsolatedNodeAdvisesAskingAnother(t *testing.T) {
 		t.Errorf("action=%q assumes that the other voters are down", action)
 	}
 }
+
+// A leader whose configuration lacks the collecting node refuses that node, and serves.
+func TestShardWhoseFollowersHaveAnUnreachableLeaderIsNotStopped(t *testing.T) {
+	cluster := apitest.NewCluster(3, "fra")
+	for _, test := range []struct{ role, problem, expectedState, expectedAction string }{
+		{"follower", "", api.ShardUnreachable, "cluster.toml"},
+		{"follower", "no leader", api.ShardStopped, "Wait"},
+		{"candidate", "", api.ShardStopped, "Wait"},
+	} {
+		reports := makeHealthyReports(cluster)
+		delete(reports, 0)
+		reports[1].Replicas[1].Role, reports[1].Replicas[1].Problem = test.role, test.problem
+		status := summarizeReports(cluster, reports)
+		if state := status.Shards[0].State; state != test.expectedState || !strings.Contains(status.Findings[0].Action, test.expectedAction) {
+			t.Errorf("got state=%s and findings=%+v for test=%+v", state, status.Findings, test)
+		}
+	}
+}
