@@ -45,11 +45,22 @@ func (server *Server) admitSiteWeights(exchange *Exchange, request *protocol.Req
 		return true
 	}
 	for siteIndex, weight := range request.Query.SiteWeights {
-		site := &server.backend.GetCluster().Sites[siteIndex]
-		if weight > 0 && site.MapVersion > 0 && site.MapVersion > server.backend.GetStatus().ServingMapVersion {
-			server.rejectUnavailable(exchange, fmt.Errorf("site_weights names site=%s, which is not known to serve yet; finish `escrowd cluster bootstrap`", site.Name))
+		if weight == 0 {
+			continue
+		}
+		if err := server.checkSiteServes(siteIndex); err != nil {
+			server.rejectUnavailable(exchange, fmt.Errorf("site_weights: %w", err))
 			return false
 		}
 	}
 	return true
+}
+
+// checkSiteServes returns an error for an added site that may be uncreated.
+func (server *Server) checkSiteServes(siteIndex int) error {
+	site := &server.backend.GetCluster().Sites[siteIndex]
+	if site.MapVersion > 0 && site.MapVersion > server.backend.GetStatus().ServingMapVersion {
+		return fmt.Errorf("site=%s is not known to serve yet; finish `escrowd cluster bootstrap`", site.Name)
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
@@ -42,9 +43,7 @@ func TestNodeWithoutContactRefusesNoUnlistedSite(t *testing.T) {
 func TestSiteWeightsWaitUntilAnAddedSiteServes(t *testing.T) {
 	backend := &apitest.Backend{Cluster: apitest.NewCluster(2, "fra", "lhr"), Respond: respondWithSuccess}
 	backend.Cluster.Sites[1].MapVersion = 1
-	listener := apitest.Listen(t, &backend.Cluster.Sites[0].Nodes[0])
-	apitest.Serve(t, NewServer(Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)}), listener)
-	fixture := &fixture{t: t, client: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, baseURL: "http://" + listener.Addr().String()}
+	fixture := startBackendFixture(t, backend)
 	for _, test := range []struct {
 		call, bodyPrefix string
 		expectedStatus   int
@@ -55,4 +54,19 @@ func TestSiteWeightsWaitUntilAnAddedSiteServes(t *testing.T) {
 		backend.ServingMapVersion.Store(1)
 		fixture.sendCall(test.call, test.bodyPrefix+`"site_weights":{"fra":1,"lhr":1}}`).assertContains(t, test.expectedStatus, "")
 	}
+}
+
+func TestNodeOfAnAddedSiteMakesNoIDsUntilItServes(t *testing.T) {
+	backend := &apitest.Backend{Cluster: apitest.NewCluster(2, "fra", "lhr"), Node: topology.MakeNodeID(1, 0)}
+	backend.Cluster.Sites[1].MapVersion = 1
+	fixture := startBackendFixture(t, backend)
+	fixture.sendCall("POST /v1/ids", "").assertContains(t, 503, "site=lhr")
+	backend.ServingMapVersion.Store(1)
+	fixture.sendCall("POST /v1/ids", "").assertContains(t, 200, "@lhr/0:")
+}
+
+func startBackendFixture(t *testing.T, backend *apitest.Backend) *fixture {
+	listener := apitest.Listen(t, backend.Cluster.GetNode(backend.Node))
+	apitest.Serve(t, NewServer(Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)}), listener)
+	return &fixture{t: t, client: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, baseURL: "http://" + listener.Addr().String()}
 }

@@ -18,6 +18,13 @@ const (
 var shardIDPattern = regexp.MustCompile(`^(@|%40)[a-z0-9-]+/([0-9.]+|[0-9]*(~|%7[Ee])[^/]*)(:|%3[Aa])[^/]*$`)
 
 func (server *Server) handleIDs(exchange *Exchange) {
+	if !server.hasSiteServed.Load() {
+		if err := server.checkSiteServes(server.backend.GetNodeID().GetSiteIndex()); err != nil {
+			server.rejectUnavailable(exchange, err)
+			return
+		}
+		server.hasSiteServed.Store(true)
+	}
 	server.WriteIDs(exchange, func(pool string, ids []string) {
 		for index, shard := range server.backend.SelectShards(pool, len(ids)) {
 			ids[index] = server.backend.GetCluster().FormatIDPrefix(shard) + exchange.scope.IDPrefix + rand.Text()

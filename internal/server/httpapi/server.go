@@ -73,6 +73,8 @@ type Server struct {
 	streams     streamSet
 	// subsetCount is the number of clients that have asked for a subset offset.
 	subsetCount atomic.Uint32
+	// hasSiteServed caches a positive result of checkSiteServes for the node's own site.
+	hasSiteServed atomic.Bool
 	// largeReadCounts is indexed like routes.
 	largeReadCounts []atomic.Int32
 	longPollCount   atomic.Int32
