@@ -128,7 +128,7 @@ func checkRemoval(status *client.ClusterStatus, name string) error {
 	case len(stoppedShards) > 0:
 		return fmt.Errorf("%w to recover shards=%s; `escrowd cluster status` names the remedy", errNodeNeeded, formatNames(stoppedShards))
 	case len(outdatedNodes) > 0: // As a leader, such a node would make it a voter again.
-		return fmt.Errorf("%w: nodes=%s are not known to have the drain; copy the file to every host, start or drain those that are down, and finish any upgrade", errNodeNeeded, formatNames(outdatedNodes))
+		return fmt.Errorf("%w: nodes=%s are not known to have the drain; copy the file to every host, start, replace or drain those that are down, and finish any upgrade", errNodeNeeded, formatNames(outdatedNodes))
 	case len(votedShards) > 0:
 		return fmt.Errorf("%w as a voter of shards=%s; check that a spare runs, and repeat the command", errNodeNeeded, formatNames(votedShards))
 	case len(unprotectedShards) > 0:
