@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -69,12 +70,20 @@ func getBootstrapRecordPath(configPath string) string {
 }
 
 // limitCreatedMapVersion precedes an addition. After a restore with a backup's configuration, that reuses a recorded version.
-func limitCreatedMapVersion(configPath string, maxVersion uint32) error {
-	recordPath := getBootstrapRecordPath(configPath)
-	if createdVersion, _, err := config.ReadCreatedMapVersion(recordPath); err != nil || createdVersion <= maxVersion {
+func limitCreatedMapVersion(file *config.File, maxVersion uint32) error {
+	recordPath := getBootstrapRecordPath(file.Path)
+	createdVersion, isVersionRecorded, err := config.ReadCreatedMapVersion(recordPath)
+	if err != nil {
 		return err
 	}
-	return config.WriteCreatedMapVersion(recordPath, maxVersion)
+	if createdVersion > maxVersion {
+		return config.WriteCreatedMapVersion(recordPath, maxVersion)
+	}
+	// A backup has no record. A node's copy of the lost one would prevent the creation, until this file replaces it.
+	if _, err := os.Lstat(recordPath); errors.Is(err, os.ErrNotExist) && !isVersionRecorded && len(file.Cluster.Recoveries) > 0 {
+		return config.WriteCreatedMapVersion(recordPath, 0)
+	}
+	return nil
 }
 
 func printRecordError(remote *remote, err error) {

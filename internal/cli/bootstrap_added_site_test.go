@@ -70,6 +70,19 @@ func TestAdditionToARestoredConfigurationIsNotRecordedAsCreated(t *testing.T) {
 	}
 }
 
+// A backup has no bootstrap record, and the nodes may have kept a copy with a version that the addition reuses.
+func TestAdditionToARestoredConfigurationWithoutARecordReplacesTheNodesCopies(t *testing.T) {
+	writeSingleNodeConfig(t, "127.0.0.1:7400", "127.0.0.1:7401")
+	text, err := os.ReadFile(config.FileName)
+	requireNoError(t, err)
+	text = append(text, "\n[[recoveries]]\nmap_version = 0\nshards = [{ name = \"fra/0\", replicas = [\"fra-0\"] }]\n"...)
+	requireNoError(t, os.WriteFile(config.FileName, text, 0o600))
+	checkCommandLine(t, "node add --shard fra 127.0.0.1", false, "")
+	if version, isRecorded, err := config.ReadCreatedMapVersion(config.BootstrapRecordName); err != nil || !isRecorded || version != 0 {
+		t.Errorf("got version=%d, isRecorded=%t and err=%v, expected a record of version 0", version, isRecorded, err)
+	}
+}
+
 func TestNodeOfAnAddedSiteRefusesASecondCreationAfterARecovery(t *testing.T) {
 	longtest.SkipByDefault(t)
 	loseInitialSiteAndUnmountAddedSite(t, false)

@@ -124,7 +124,7 @@ func newNodePlacementCommand(use, short, risk string, checkArguments cobra.Posit
 			}
 		}
 		if file.Cluster.GetMapVersion() > previousMapVersion {
-			if err := limitCreatedMapVersion(file.Path, previousMapVersion); err != nil {
+			if err := limitCreatedMapVersion(file, previousMapVersion); err != nil {
 				return err
 			}
 		}
