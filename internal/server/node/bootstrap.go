@@ -2,11 +2,9 @@ package node
 
 import (
 	"fmt"
-	"path/filepath"
 
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/shard"
 )
 
 // Bootstrap takes one step toward creating a new cluster's shards, and returns the problems of those that remain.
@@ -25,30 +23,4 @@ func (node *Node) Bootstrap(isAddedOnly bool) (problems map[topology.ShardID]str
 		}
 	}
 	return problems, err
-}
-
-// creationRecords implements shard.CreationRecords with the files beside the configuration.
-type creationRecords struct {
-	node            *Node
-	configDirectory string
-}
-
-func (node *Node) openCreationRecords() shard.CreationRecords {
-	if node.config.BootstrapRecordPath == "" {
-		return nil
-	}
-	return creationRecords{node, filepath.Dir(node.config.BootstrapRecordPath)}
-}
-
-func (records creationRecords) FindRecord(id topology.ShardID) string {
-	return config.FindCreationRecord(records.configDirectory, records.node.GetCluster(), id)
-}
-
-// SaveRecord does not stop the node after an error, because a read-only configuration directory is valid.
-func (records creationRecords) SaveRecord(id topology.ShardID) {
-	cluster := records.node.GetCluster()
-	if err := config.WriteCreationRecord(records.configDirectory, cluster, id); err != nil && records.FindRecord(id) == "" {
-		records.node.config.Logger.Warn("cannot record that the shard exists, so a bootstrap on unmounted data directories could create it again; make the directory writable, and restart the node",
-			"shard", cluster.FormatShard(id), "directory", filepath.Join(records.configDirectory, config.CreationRecordDirectoryName), "error", err)
-	}
 }
