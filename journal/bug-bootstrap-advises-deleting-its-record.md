@@ -9,3 +9,5 @@
 **Fix.** No message advises the deletion. The command refers to `cluster status`, which diagnoses each shard. Only an empty replica advises to mount its directory.
 
 **Test.** `TestBootstrapBesideAStoppedShardAdvisesNoDeletion`.
+
+**Review.** A model restored the command's former text, and then the node's. The test failed with each.

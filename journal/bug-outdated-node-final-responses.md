@@ -25,3 +25,6 @@ A malformed id is still refused at once, and so is a vouch, which is for nodes w
 **Cost.** One appended field in a notice. Such a request gets `503` instead of `400` at a starting or cut-off node, and at a spare whose followed shard is stopped. A leader of the previous release reports no version.
 
 **Test.** `TestOutdatedSpareRefusesNoRepeatOfAGrant`, `TestSpareGivesAFinalRefusalOnlyWhileAShardResponds`, `TestNodeWithoutContactRefusesNoUnlistedSite`.
+
+**Review of the unconfirmed map.** A model sent unknown sites, unknown shards and, in a cluster of one site, remote durability to every real node, spares and an added one among them.
+Each gave `400` after every step of a rolling upgrade and its rollback, beside a dead node, after a pause of two nodes, and after a drain. It did not repeat the outdated spare on real processes.

@@ -16,3 +16,6 @@ and the directory takes any reply as proof that a shard serves. Routing depends 
 **Cost.** A follower of a new shard is ready up to one heartbeat later.
 
 **Tests.** `TestNodesAreNotReadyDuringAnUnfinishedBootstrap`, `TestStatusNamesShardsThatWaitForTheirRegistrars`.
+
+**Review.** On real processes, a model saw no ready node while one machine of three sites was missing, and the new finding. Every node became ready after that machine's replacement.
+In a rolling upgrade from `121a5fa5` and its rollback, each voter, spare and added node was ready within 0.6 s.

@@ -19,3 +19,6 @@ The first fix skipped a node that was unreachable or ran an earlier build, as a 
 **Cost.** A removal waits until each dead node of the site is started or drained, and until the site is upgraded.
 
 **Test.** `TestStatusNamesUnreachableAndOlderNodesThatMayLackADrain`.
+
+**Review of the wait for unreachable nodes.** A model saw the test fail without the fix. On real processes, a removal waited for a dead spare, and succeeded once that was drained.
+A site with only three undrained hosts refuses that drain, so the error now also names the replacement.

@@ -34,3 +34,12 @@ It would also stop every first bootstrap from a configuration that `init` did no
 **Tests.** `TestNodeRefusesASecondBootstrapThatNoCommandHasRecorded`, `TestNodeOfAnAddedSiteRefusesASecondCreationAfterARecovery`, `TestOneMachineWithCreationRecordsPreventsASecondBootstrap`,
 `TestForwardedBootstrapCreatesNoShardBesideARecord`, and the model `creation`. `TestAssumptionSecondBootstrapOnEmptyDirectories` and `TestKnownBugBootstrapRecreatesAnUnrecordedSiteAfterARecovery` show what remains.
 The unit's two new lines have not run under systemd.
+
+**Review.** A model ran 40 first bootstraps on real processes, with kills, reboots and one wiped voter, in shared and separate configuration directories. Each finished when repeated.
+So did those with a replaced machine, a read-only or full directory, a new `cluster_id` beside old records, and an addition after each of two restores. Both tests of one voter's record fail without the refusal. It found two regressions:
+
+- **A hung configuration disk stopped the event loop.** With that file system frozen during a growth, the voters of the new shard hung, and the bootstrap timed out. The loop now waits 2 s at most, and not at all while an earlier operation hangs.
+  Meanwhile the node counts as having a record, so it permits no creation. A record on such a disk is saved late, after the shard's first response. Test: `TestHungConfigurationDiskPreventsACreationWithoutBlocking`.
+- **A stale `bootstrapped.map_version` prevented a growth.** The master copy was lost, a restore used the backup's configuration, and the nodes kept their copies. The next addition reused the recorded version, and its bootstrap was refused.
+  An addition to a recovered configuration without any record now writes version 0, which `copy_files` distributes. Until that bootstrap succeeds, only `created-shards` protects earlier added shards at the nodes.
+  Test: `TestAdditionToARestoredConfigurationWithoutARecordReplacesTheNodesCopies`.
