@@ -20,9 +20,22 @@ type callKey struct {
 
 func (current *importer) getCallKey(request *protocol.Request) callKey {
 	if request.Operation == protocol.OperationRelease {
-		return callKey{request.Operation, current.record.GetChangeID(request)}
+		return callKey{request.Operation, current.getImportedReleaseID(request)}
 	}
 	return callKey{request.Operation, request.ReleaseID}
+}
+
+// getImportedReleaseID is Record.GetChangeID after the lost amendments, which can add request.Pool or make the grant a cart.
+func (current *importer) getImportedReleaseID(request *protocol.Request) string {
+	itemPool, _, code := current.record.SelectReleasedItem(request)
+	isAddition := func(call protocol.ImportedCall) bool {
+		return call.Request.Operation == protocol.OperationAmend && (call.IsSuccess() || call.IsUncertain()) && hasAddition(&call.Request)
+	}
+	if request.ReleaseID == "" && itemPool != request.Pool &&
+		(code == protocol.CodePoolNotInGrant || request.Quantity == 0 && current.record.Remaining > 0 && slices.ContainsFunc(current.imported.Calls, isAddition)) {
+		itemPool = request.Pool
+	}
+	return GetReleaseID(request.ReleaseID, itemPool)
 }
 
 // listLostCalls returns the calls that the record lacks and that bear on its units, each once.

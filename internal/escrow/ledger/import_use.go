@@ -143,8 +143,7 @@ func (current *importer) isCallSaved(call *protocol.ImportedCall) (found bool, e
 	case request.Operation == protocol.OperationCancel:
 		found = record.HasCancelResult
 	case request.Operation == protocol.OperationRelease:
-		itemPool, _, _ := record.SelectReleasedItem(request)
-		_, found, err = current.GetRelease(current.id, GetReleaseID(request.ReleaseID, itemPool), record)
+		_, found, err = current.GetRelease(current.id, current.getImportedReleaseID(request), record)
 	case request.Operation == protocol.OperationExtend:
 		var saved ExtensionRecord
 		saved, _, err = current.GetExtension(current.id, request.ReleaseID, record)
