@@ -24,3 +24,10 @@ Cost: none.
 ## Test
 
 `TestSettlementImportsTheReleaseOfAnIDThatAChoiceHasUsed`, `TestSettlementAcceptsASoldOutChoiceWithThePoolOfAnEarlierUse`, `TestSettlementReproducesRandomOrdersWithRetries`.
+
+## Review
+
+The first rule also applies outside a settlement. So a second model made choices, amendments and releases on `121a5fa5`, upgraded, lost a site and repeated each acknowledged call on real processes. All were replays.
+
+Its fuzzer found a true file that was refused: an id was cancelled, and reused for an adjustment after its pool's deletion. Once that pool was deleted too, the adjustment's permanent record was taken for that of a cancelled id,
+so the old cancel was imported. Only a record without pools selects it now: `TestSettlementSkipsTheCancelOfAUseBeforeAnAdjustment`.

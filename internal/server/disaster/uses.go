@@ -128,7 +128,8 @@ func (s *settlement) selectLastUse(group *callGroup) error {
 		switch {
 		case isSelected:
 		case use == nil:
-			isSelected = group.probe.IsPermanent && call.Request.Operation == protocol.OperationCancel || isEmptyRelease(&call)
+			isCancelledID := group.probe.IsPermanent && len(group.probe.Pools) == 0 // An adjustment's record is permanent too.
+			isSelected = isCancelledID && call.Request.Operation == protocol.OperationCancel || isEmptyRelease(&call)
 		case call.IsDecision(): // The shard names a second use with a live pool as a conflict.
 			isSelected = trace.findDecidedUse(&call) == use || s.hasLivePool(trace.findDecidedUse(&call).listLifetimePools()) && (!call.IsUncertain() || !use.isCertain())
 		default:

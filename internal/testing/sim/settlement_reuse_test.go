@@ -70,3 +70,13 @@ func TestSettlementAcceptsASoldOutChoiceWithThePoolOfAnEarlierUse(t *testing.T) 
 	scenario.settle(makeFile(lines...))
 	scenario.expectCode(protocol.CodeSoldOut, 0, choice)
 }
+
+func TestSettlementSkipsTheCancelOfAUseBeforeAnAdjustment(t *testing.T) {
+	scenario, id, lines := newDeletedChoice(t, "friday")
+	scenario.createPoolAt(0, "sunday", 10)
+	cancel := makeLine(makeCancel(id), &protocol.Response{Code: protocol.CodeOK, Grant: protocol.Grant{Pool: "friday", Quantity: 2, Outcome: protocol.OutcomeGranted, State: protocol.StateReleased}})
+	raise := scenario.recordWrite(0, protocol.Request{Operation: protocol.OperationAdjust, ID: id, Pool: "sunday", Quantity: 2})
+	scenario.RunFor(witnessDelay)
+	scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
+	scenario.settle(makeFile(lines[0], cancel, lines[2], raise, makeLine(makeForcedDeletion("sunday"), nil)))
+}
