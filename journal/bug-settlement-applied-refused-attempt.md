@@ -21,7 +21,9 @@ The command also drops the unanswered grants of an id whose record has a pool th
 
 The fuzzer then found two more cases. A removal by another scope's token, which had got `grant_not_found`, emptied the grant. An unanswered removal now needs the same proof as a release, if another scope can have sent it.
 And a live pool was deleted with its orders: its deletion's retry had got `pool_in_use`, but the replay of a `pool_not_found` from before its creation counted as the proof of the attempt. That refusal now answers the attempts before it.
-Such a replay still counts as the proof of a deletion that has no response at all.
+Such a replay also proved a deletion that had no response at all. A `pool_not_found` is now ignored if its request has an earlier one in the file, or an attempt before the pool's creation.
+
+**Still open:** if the first `pool_not_found` precedes the file, its replay looks like a new refusal. Only the id's home could tell, from its saved refusal, and the command does not ask it. That has not been attempted.
 
 The first version dropped a refused grant's attempt in every case. A model that reviewed it showed that the attempt can have succeeded before its pool's deletion. Without its line, that order's release was applied to
 the id's next order. A decision's attempt now stays if all its pools can have been deleted.
@@ -30,4 +32,9 @@ Cost: one more request for the ids that have an unanswered grant. If restricted 
 
 ## Test
 
-`TestSettlementSkipsAnAttemptWhoseRetryTookNoUnits`, `TestSettlementSkipsAnUnansweredGrantOfADecidedID`, `TestSettlementSkipsARefusedCreation`, `TestReplayedNotFoundProvesNoRefusedDeletion`, `TestSettlementSkipsAnUnansweredRemovalThatAnotherScopeMayHaveSent`, `TestRefusedRetryAfterADeletionKeepsTheAttemptsUse`, `TestRecordedRefusalHoldsForAllAttempts`, `TestSettlementReproducesRandomOrdersWithRetries`.
+`TestSettlementSkipsAnAttemptWhoseRetryTookNoUnits`, `TestSettlementSkipsAnUnansweredGrantOfADecidedID`, `TestSettlementSkipsARefusedCreation`, `TestReplayedNotFoundProvesNoRefusedDeletion`, `TestReplayedNotFoundProvesNoUnansweredDeletion`, `TestKnownBugReplayOfAnUnlistedNotFoundProvesADeletion`, `TestSettlementSkipsAnUnansweredRemovalThatAnotherScopeMayHaveSent`, `TestRefusedRetryAfterADeletionKeepsTheAttemptsUse`, `TestRecordedRefusalHoldsForAllAttempts`, `TestSettlementReproducesRandomOrdersWithRetries`.
+
+## Review
+
+A second model fuzzed the loss of one of two sites on real processes, after a cut and from a backup, with late retries and restricted tokens. It compared each order with its state before the loss, and repeated each acknowledged call.
+It found the dropped attempt of an earlier use by reading, and the foreign removal with the fuzzer. Both cases, and the replayed `pool_not_found`, pass on real processes now.

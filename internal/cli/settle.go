@@ -83,7 +83,9 @@ func readRecordedCalls(path string, file *config.File, options *disaster.SettleO
 			options.RefusedRequests = append(options.RefusedRequests, *call.RefusedRequest)
 		}
 		if call.HasEffect {
-			options.Calls = append(options.Calls, disaster.RecordedCall{ImportedCall: call.ImportedCall, LineNumber: index + 1, PossibleChannels: listPossibleChannels(tokens, &call)})
+			options.Calls = append(options.Calls, disaster.RecordedCall{
+				ImportedCall: call.ImportedCall, LineNumber: index + 1, PossibleChannels: listPossibleChannels(tokens, &call), RefusedRequest: call.RefusedRequest,
+			})
 		}
 	}
 	options.SharedScopes = listSharedScopes(tokens)

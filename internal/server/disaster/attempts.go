@@ -1,6 +1,7 @@
 package disaster
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -33,6 +34,29 @@ func (s *settlement) omitRefusedAttempts(calls []RecordedCall, isSelected func(*
 	return slices.DeleteFunc(slices.Clone(calls), func(call RecordedCall) bool {
 		return call.IsUncertain() && isRefused[makeAttemptKey(&call.Request)] && isSelected(&call)
 	})
+}
+
+// omitReplayedNotFound removes each pool_not_found that can be the replay of one from before the pool's creation, so it proves no deletion.
+func omitReplayedNotFound(calls []RecordedCall) []RecordedCall {
+	attemptLines, isRefused, creationLines := map[attemptKey]int{}, map[attemptKey]bool{}, map[string]int{}
+	selected := make([]RecordedCall, 0, len(calls))
+	for _, call := range calls {
+		switch request := &call.Request; {
+		case request.Operation == protocol.OperationCreatePool && call.IsSuccess():
+			creationLines[request.Pool] = cmp.Or(creationLines[request.Pool], call.LineNumber)
+		case call.IsUncertain():
+			key := makeAttemptKey(request)
+			attemptLines[key] = cmp.Or(attemptLines[key], call.LineNumber)
+		case request.Operation == protocol.OperationDeletePool && call.RefusedRequest != nil:
+			key := makeAttemptKey(call.RefusedRequest)
+			mayBeReplay := isRefused[key] || cmp.Or(attemptLines[key], call.LineNumber) < creationLines[request.Pool]
+			if isRefused[key] = true; mayBeReplay {
+				continue
+			}
+		}
+		selected = append(selected, call)
+	}
+	return selected
 }
 
 // isLastingDecision reports whether call's record would still exist. Otherwise call can have succeeded before a deletion and

@@ -15,6 +15,8 @@ type RecordedCall struct {
 	LineNumber int
 	// PossibleChannels is as in protocol.Import.
 	PossibleChannels []string
+	// RefusedRequest is set if the response holds for all attempts. It differs from Request after pool_not_found, which reads as a refused deletion.
+	RefusedRequest *protocol.Request
 }
 
 // plannedImport is a protocol.Import at its shard.

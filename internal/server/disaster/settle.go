@@ -90,7 +90,7 @@ func (s *settlement) findFrozenHome(id string) (home topology.ShardID, isFrozen 
 // Settle ends the quarantine of every pool. It changes nothing until a dry run has found no conflict and no deficit.
 func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 	s := &settlement{Coordinator: c, options: options, hasPendingWrite: map[string]bool{}, startedAtMillis: math.MaxInt64}
-	s.options.Calls = s.omitRefusedAttempts(options.Calls, func(call *RecordedCall) bool { return !call.IsDecision() }) // planCalls omits the others.
+	s.options.Calls = s.omitRefusedAttempts(omitReplayedNotFound(options.Calls), func(call *RecordedCall) bool { return !call.IsDecision() }) // planCalls omits the others.
 	if err := s.findFrozenShards(); err != nil || len(s.frozenShards) == 0 {
 		return s.result, err
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -130,5 +131,23 @@ func TestRefusedRetryAfterADeletionKeepsTheAttemptsUse(t *testing.T) {
 		makeLine(makeForcedDeletion("friday"), nil), makeLine(makeGrant(id, 2), nil))
 	options.RefusedRequests = []protocol.Request{attempt}
 	scenario.settle(options)
+	scenario.expectOrder(id, protocol.StateConfirmed, 2)
+}
+
+func TestReplayedNotFoundProvesNoUnansweredDeletion(t *testing.T) {
+	scenario, id, restoreDisks := newFridayOrder(t, 1)
+	scenario.rollBackSite(restoreDisks)
+	early, deletion := makePoolGrant(scenario.MakeID(0), "friday", 1), protocol.Request{Operation: protocol.OperationDeletePool, Pool: "friday"}
+	refusal := makeLine(deletion, &protocol.Response{Code: protocol.CodePoolNotFound})
+	refusal.RefusedRequest = &early
+	creation := makeLine(protocol.Request{Operation: protocol.OperationCreatePool, Pool: "friday", Quantity: scenario.GetTotals("friday").Limit}, nil)
+	isListed := func(lines ...disaster.RecordedCall) bool {
+		options := makeFile(lines...)
+		options.IsDryRun = true
+		return slices.ContainsFunc(scenario.settle(options).Pools, func(pool disaster.PoolResult) bool { return pool.Pool == "friday" })
+	}
+	scenario.require(!isListed(creation, makeUnansweredCall(early), makeUnansweredCall(deletion), refusal), "a first refusal has not proven the deletion")
+	scenario.require(isListed(makeUnansweredCall(early), creation, makeUnansweredCall(deletion), refusal), "the retry of an attempt from before the creation has proven the deletion")
+	scenario.settle(makeFile(refusal, creation, makeUnansweredCall(deletion), refusal))
 	scenario.expectOrder(id, protocol.StateConfirmed, 2)
 }
