@@ -22,7 +22,7 @@ If the placed children's limits cover the whole parent, a sibling without weight
 
 **Still open.** A shard does not know which child has sold. It attributes all sales to the placed ones, since the opposite error would take units from a sibling that follows demand today.
 A sibling's sales therefore lower the placed share, and a placed child that has sold out keeps its part of it (`TestKnownBugSoldOutChildKeepsAShareOfItsParent`). The exact rule needs every child's free units at the parent's brokers, durably.
-A last ancestor's origin also knows only its own children, and an adjustment or a deletion starts no round.
+A last ancestor's origin also knows only its own children, and an adjustment starts no round.
 
 **Tests.** `TestCutOffSiteSellsItsPlacedChild`, `TestAncestorsFollowThePlacementOfTheirDescendants`, `TestParentServesAPlacedChildAndOneThatFollowsDemand` and two more failed before.
 `TestCutOffSiteSellsAChildThatFollowsItsPlacedSibling` checks the reserve, and `TestImportPlacesTheParentOfPlacedPools` uses real nodes. `TestKnownBugSalesOfASiblingLowerTheShareOfAPlacedChild` shows the open part.
@@ -40,5 +40,8 @@ Those rounds now assume equal shares of the rest, which also ends a creation's w
 
 **Many children.** Each new child made the origin list every placed sibling. Beside 8,000 of them, an import of 8,000 more failed with timeouts. The check now stops at the first, and that import takes 5.8 s,
 against 4.6 s in the previous release. `TestRegistrationOfAChildDoesNotReadEveryPlacedSibling` failed before.
+
+**A deletion.** The parent stayed in the site of a deleted child, so a cut-off site sold 200 of a sibling's 2,000 units. A deletion now counts as a return to automatic placement,
+at each leader that has used the child. `TestParentReturnsToEqualSharesAfterTheDeletionOfItsPlacedChild` failed before.
 
 It also rolled a loaded cluster with placed children from the previous release, back and forward again, with kills and compactions. The audits balanced, and the replays were identical.

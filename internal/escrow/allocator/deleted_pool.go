@@ -21,6 +21,8 @@ func (allocator *Allocator) advanceDeletedPool(pool *pool) time.Duration {
 	if allocator.isOrigin(pool) {
 		pool.rights.Account.SaveDeletionEvent()
 	}
+	pool.rights.EndPlacement()
+	allocator.pools.placeAncestors(pool)
 	pool.rights.Account.Purge()
 	wakeAt := min(allocator.lifecycle.advanceCreation(pool), allocator.lifecycle.advanceDeletion(pool),
 		allocator.sales.advanceSale(pool), allocator.raiser.advanceDecreasePoll(pool))

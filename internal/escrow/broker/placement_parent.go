@@ -15,6 +15,13 @@ func (pool *Pool) TakeNewCall() bool {
 	return hasNewCall
 }
 
+// EndPlacement makes the deletion of a placed pool count as its return to automatic placement.
+func (pool *Pool) EndPlacement() {
+	if len(pool.placement.siteWeights) > 0 {
+		pool.placement.siteWeights, pool.placement.hasNewCall = nil, true
+	}
+}
+
 // FollowDescendant starts to apply a descendant's new placement call, unless the pool has weights of its own.
 func (pool *Pool) FollowDescendant(now time.Duration, descendant *Pool) {
 	if pool.isAutomatic() {

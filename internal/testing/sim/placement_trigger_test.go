@@ -298,3 +298,16 @@ func TestKnownBugSoldOutChildKeepsAShareOfItsParent(t *testing.T) {
 		scenario.expectGrantInCut(1, "second", 2000)
 	})
 }
+
+func TestParentReturnsToEqualSharesAfterTheDeletionOfItsPlacedChild(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}}, 6000)
+		scenario.expectCode(protocol.CodeOK, 0, makeChild("section", showPool, 6000))
+		scenario.placeChild("section", "placement", 1)
+		scenario.expectCode(protocol.CodeOK, 0, makePoolDeletion("section", "deletion", false))
+		scenario.RunFor(placementTimeout)
+		scenario.expectNoMessagesWhileIdle()
+		scenario.expectSitePercents(33, 33, 33)
+		scenario.finish()
+	})
+}
