@@ -14,3 +14,5 @@ The member remembered the true figure as reported, and so saw no need for a corr
 **Cost.** One more report after a demand that overstates by 24 units and a 32nd of an equal share.
 
 **Test.** `TestParentRegainsThePlacementOfItsChildAfterALargeRequest` failed on seed 0, and many others, without the fix.
+
+**Review.** A second model read the fix, and saw its test fail without it.

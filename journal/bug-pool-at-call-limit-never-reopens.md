@@ -16,3 +16,5 @@
 
 **Schedules.** They were still refused after 500 calls of any kind, so that they could not prevent an opening, which no longer needed that. They now have the limit of a reopening, and `TestScheduleHasTheLimitOfAReopening` failed before.
 The largest sale is no larger, since 1,000 windows in all still bound them. `TestKnownBugPoolAtItsWindowLimitRefusesASchedule` shows that remaining limit.
+
+**Review.** A second model rolled real nodes between the previous release and this one, with a pool of over 520 calls. An old leader still refuses a new schedule with `400`, but enforces and replays one that a new leader accepted.

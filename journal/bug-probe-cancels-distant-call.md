@@ -41,3 +41,5 @@ A first sample that would raise a timeout is now followed by a probe, and the gr
 A stream's first timeout still depends on the nearest node alone.
 
 **Test.** `TestRefusalsAreNotMaskedAfterAFailoverToADistantNode` failed before. `TestKnownBugFirstRefusalOfAVeryDistantNodeIsMasked` shows the limit.
+
+**Review.** A second model read the fix, and saw its test fail without it.
