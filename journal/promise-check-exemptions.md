@@ -67,4 +67,7 @@ the release returned the unit, the unit was resold, the repeat reported 0 after 
 Until the repeat succeeds, the new rule gives the bound that the earlier one gives to the record up to that instant, and afterwards the same bound, so it hides no oversell that a client could see.
 
 One of those runs found a false alarm: before the destruction, a read showed the `sold_out` of a tour grant whose own response came later. The model of an order now allows either outcome for a grant without a response.
-The whole record still checks that refusal: `TestReadCanShowTheSoldOutOfAnUnansweredTourGrant`.
+`TestReadCanShowTheSoldOutOfAnUnansweredTourGrant` has that history.
+
+**Review.** A third model agreed that the earlier rule was wrong, but found the new one weaker than the promise: nothing checked such a `sold_out` unless the grant later got the same response.
+A read of it passed while units were free. The refusal must now be true between the grant's first attempt and the first response that needs it: `TestSoldOutOfAnUnansweredTourGrantMustBeTrue`.

@@ -155,3 +155,16 @@ func TestReadCanShowTheSoldOutOfAnUnansweredTourGrant(t *testing.T) {
 		}
 	}
 }
+
+// The venue has one free unit, and the grant itself has no response that could be checked.
+func TestSoldOutOfAnUnansweredTourGrantMustBeTrue(t *testing.T) {
+	destruction := record.Event{Kind: record.Destruction, Start: convertSeconds(35), End: convertSeconds(35)}
+	for minQuantity, isViolation := range map[int64]bool{1: true, 2: false} {
+		calls := makeTourFixture()
+		calls.addCall("unanswered choice", 33, makeChoice("late", 3, minQuantity), 0, "")
+		calls.addCall("read of the refusal", 34, makeRequest(record.GetGrant, "late"), 200, `{"id":"late","outcome":"sold_out","state":"none"}`)
+		if report := calls.verifyRecord(testOptions, destruction); (len(report.Violations[TrueSoldOut]) > 0) != isViolation {
+			t.Errorf("minQuantity=%d: expected isViolation=%t, got %v", minQuantity, isViolation, report)
+		}
+	}
+}

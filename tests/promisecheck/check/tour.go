@@ -113,6 +113,8 @@ func (checker *checker) checkTour() {
 				checker.checkTourSoldOut(step, order.grant.Channel)
 				checker.checkOpenWindows(step, order.grant.Channel)
 				checker.checkDeletedItems(step)
+			} else if step.Operation == record.Grant {
+				checker.checkUnansweredSoldOut(step, order)
 			}
 		}
 		for _, call := range order.calls {
@@ -121,27 +123,48 @@ func (checker *checker) checkTour() {
 	}
 }
 
-// checkTourSoldOut checks that each alternative of a refused call can have lacked units, or was a closed or deleted option of a choice.
 func (checker *checker) checkTourSoldOut(step orderStep, channel string) {
-	refusal := step.final
-	if refusal.body.Code != "sold_out" {
+	if refusal := step.final; refusal.body.Code == "sold_out" {
+		checker.report.SoldOutCount++
+		if items, found := checker.findAvailableItems(step, refusal.body.Pool, channel); found {
+			checker.addViolation(TrueSoldOut, "items=%v were available throughout the request: %v", items.ListItems(), refusal)
+		}
+	}
+}
+
+// checkUnansweredSoldOut checks a grant without a final response whose refusal is the only explanation of the order's other responses.
+func (checker *checker) checkUnansweredSoldOut(step orderStep, order *orderHistory) {
+	if slices.ContainsFunc(order.listStates(never, never), func(state orderState) bool { return state.outcome != "sold_out" }) {
 		return
 	}
-	checker.report.SoldOutCount++
+	step.end = step.start
+	for _, phase := range order.phases {
+		if phase.outcome == "" {
+			step.end = max(step.end, phase.end)
+		}
+	}
+	if items, found := checker.findAvailableItems(step, "", order.grant.Channel); found {
+		checker.addViolation(TrueSoldOut, "items=%v were available until a response showed the sold_out of an unanswered grant: %v", items.ListItems(), order.calls)
+	}
+}
+
+// findAvailableItems returns an alternative of a refused step that cannot have lacked units of refusedPool, or of any pool if that is "",
+// and that was no closed or deleted option of a choice.
+func (checker *checker) findAvailableItems(step orderStep, refusedPool, channel string) (_ record.Items, found bool) {
 	isChoice := len(step.ListOptions()) > 0
 	for _, items := range listAlternatives(step.Request) {
 		isExplained := false
 		for name, pool := range checker.tour.pools {
-			if units := checker.tour.sumQuantities(items, name); units > 0 && (isChoice || cmp.Or(refusal.body.Pool, name) == name) {
+			if units := checker.tour.sumQuantities(items, name); units > 0 && (isChoice || cmp.Or(refusedPool, name) == name) {
 				isExplained = isExplained || pool.unallocated.getMinimum(step.start, step.end) < units ||
 					isChoice && (pool.deletionStart <= step.end || checker.canHaveSaleState(pool, channel, false, step.start, step.end))
 			}
 		}
 		if !isExplained {
-			checker.addViolation(TrueSoldOut, "items=%v were available throughout the request: %v", items.ListItems(), refusal)
-			return
+			return items, true
 		}
 	}
+	return record.Items{}, false
 }
 
 // checkDeletedItems checks that a success took no unit of a deleted pool, and that each alternative of a call that got
