@@ -72,3 +72,18 @@ Without those lines every state was right. Saving superseded calls in the record
 **An added site.** A site that was added between the loss of every site and the settlement counted as a survivor. It stamped the repeat of a lost open, which undid a later close, and the pool sold after the settlement, on real processes too.
 It is no survivor now, and the settlement stamps such a repeat again: `TestRepeatOfALostOpenAtAnAddedSiteUndoesNoClose` and `TestNewOpenAtAnAddedSiteStaysInForce`.
 The repeat is not marked as a replay. A further recovery of all older sites after the addition makes the added one a survivor again, which was only read.
+
+**Second review.** Another model found on real processes that a site still counted as a survivor if it was listed before the loss and created afterwards, since a recovery saves the configuration's map version.
+The closed pool sold again. Nothing records when a shard was created, so the rule for repeats now applies to the calls since the recovery whenever only added shards are active:
+`TestRepeatOfALostOpenAtASiteListedBeforeTheLossUndoesNoClose` and `TestOpenAtASurvivingAddedSiteStaysInForce`.
+Cost: if such a site did survive, a file that lists its open since the recovery, but omits the close since the recovery before that, leaves the pool closed.
+
+It then sent random opens, closes and repeats to 80 pools, with three seeds each for a site that survived, was only listed, or was added later. No closed pool sold; with one seed, four had before the fix.
+With a survivor every state was right. Otherwise up to three pools of a run had a line refused as ambiguous, and up to four stayed closed. Two cases are open:
+
+| Case | Why the order of the lines does not decide it | Test |
+| --- | --- | --- |
+| A lost close is repeated after a new open at the added site. The pool stays closed | The open can be a replay whose first attempt the file omits, and the pool would then sell after its close | `TestKnownBugRepeatOfALostCloseUndoesANewOpenAtAnAddedSite` |
+| The older sites are lost again after the repeat of a lost open. The pool sells | The repeat predates the last recovery, as a survivor's original open does, and the close's line can be a replay. Such a rule would close pools for calls of any age | `TestKnownBugFurtherLossHidesTheRepeatOfALostOpenAtAnAddedSite` |
+
+Both would end if a shard that is created beside frozen ones refused new opens until the settlement. That needs a new record, and was not tried.

@@ -27,7 +27,8 @@ type saleEvidence struct {
 	hasSurvivor     bool
 	// isFirstTotalLoss says that no shard survives and that no earlier recovery has lost a call, so every inherited call precedes every lost one.
 	isFirstTotalLoss bool
-	// addedShards were created after the loss of every shard. They are not frozen, but lack the lost calls too.
+	// addedShards can have been created after the loss of every shard. They are not frozen, but then lack the lost calls too.
+	// With hasSurvivor that is uncertain, since the map version of a recovery also has the shards that were only listed.
 	addedShards []topology.ShardID
 }
 
@@ -38,7 +39,10 @@ func (s *settlement) collectSaleEvidence() saleEvidence {
 	}
 	activeShards := slices.DeleteFunc(slices.Clone(s.listShards()), s.isFrozen)
 	if slices.ContainsFunc(activeShards, func(shard topology.ShardID) bool { return s.Cluster.GetShardMapVersion(shard) <= lostMapVersion }) {
-		return saleEvidence{startedAtMillis: s.startedAtMillis, hasSurvivor: true}
+		if slices.ContainsFunc(activeShards, func(shard topology.ShardID) bool { return s.Cluster.GetShardMapVersion(shard) == 0 }) {
+			activeShards = nil
+		}
+		return saleEvidence{startedAtMillis: s.startedAtMillis, hasSurvivor: true, addedShards: activeShards}
 	}
 	recoveries := slices.DeleteFunc(slices.Clone(s.Cluster.Recoveries), func(recovery topology.Recovery) bool { return len(recovery.Shards) == 0 })
 	return saleEvidence{s.startedAtMillis, false, len(recoveries) == 1 && s.startedAtMillis != math.MaxInt64, activeShards}
@@ -46,7 +50,7 @@ func (s *settlement) collectSaleEvidence() saleEvidence {
 
 // mayRepeatLostCall reports whether an added shard has stamped a call that a frozen one would have refused.
 func (evidence saleEvidence) mayRepeatLostCall(call *protocol.SaleCall) bool {
-	return !call.IsClose() && slices.Contains(evidence.addedShards, call.Shard)
+	return !call.IsClose() && slices.Contains(evidence.addedShards, call.Shard) && (!evidence.hasSurvivor || call.TimeMillis >= evidence.startedAtMillis)
 }
 
 // addRecordedSales restores the acknowledged opens, closes, schedules and placements that no shard has.
@@ -163,7 +167,7 @@ func (evidence saleEvidence) listLostCalls(known map[[16]byte]protocol.SaleCall,
 	}
 	return slices.DeleteFunc(slices.Clone(listed), func(call *listedSaleCall) bool {
 		saved, isKnown := known[call.IDHash]
-		isRepeat := !evidence.hasSurvivor && evidence.isSinceRecovery(&saved) && (call.successLine < lastLostLine || evidence.isRepeatAtAddedShard(call, known, listed))
+		isRepeat := !evidence.hasSurvivor && evidence.isSinceRecovery(&saved) && call.successLine < lastLostLine || evidence.isRepeatAtAddedShard(call, known, listed)
 		return call.successLine == 0 || isKnown && !isRepeat
 	})
 }

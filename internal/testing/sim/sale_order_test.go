@@ -123,3 +123,73 @@ func TestNewOpenAtAnAddedSiteStaysInForce(t *testing.T) {
 	scenario.settle(makeFile(open, closing, newOpen))
 	scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
 }
+
+// The map version of the recovery already has the site, as if that had survived.
+func TestRepeatOfALostOpenAtASiteListedBeforeTheLossUndoesNoClose(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		scenario := newScenario(t, Config{Seed: seed + 1, ShardCounts: []int{3}}, 90)
+		scenario.RunFor(witnessDelay)
+		restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+		open := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0))
+		addedSite := scenario.AddSite(3)
+		scenario.rollBackSite(restoreDisks)
+		scenario.finishGrowth()
+		closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+		repeat := scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", addedSite))
+		scenario.settle([...]disaster.SettleOptions{makeFile(open), makeFile(open, closing, repeat)}[seed])
+		scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
+	}
+}
+
+// The file begins after the first close.
+func TestOpenAtASurvivingAddedSiteStaysInForce(t *testing.T) {
+	t.Parallel()
+	for _, opensAfterRecovery := range []bool{false, true} {
+		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+		addedSite := scenario.AddSite(3)
+		scenario.finishGrowth()
+		scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+		lines := []disaster.RecordedCall{scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", addedSite))}
+		scenario.RunFor(witnessDelay)
+		scenario.replaceSite(0)
+		if opensAfterRecovery {
+			lines = append(lines, scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "second-close", 0)),
+				scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "second-open", addedSite)))
+		}
+		scenario.settle(makeFile(lines...))
+		scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
+	}
+}
+
+// See journal/bug-repeated-sale-call-before-settlement.md.
+func TestKnownBugFurtherLossHidesTheRepeatOfALostOpenAtAnAddedSite(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "ok replayed=false, expected pool_closed", func(t *testing.T) {
+		scenario, addedSite, open, closing := addSiteAfterLostOpen(t, 1)
+		repeat := scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", addedSite))
+		scenario.RunFor(witnessDelay)
+		scenario.replaceSite(0)
+		scenario.settle(makeFile(open, closing, repeat))
+		scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
+	})
+}
+
+// See journal/bug-repeated-sale-call-before-settlement.md.
+func TestKnownBugRepeatOfALostCloseUndoesANewOpenAtAnAddedSite(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "pool_closed replayed=false, expected ok", func(t *testing.T) {
+		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+		scenario.RunFor(witnessDelay)
+		restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+		closeRequest := scenario.makeSiteSaleCall(protocol.OperationClosePool, "lost", 0)
+		lost := scenario.recordWrite(0, closeRequest)
+		scenario.rollBackSite(restoreDisks)
+		addedSite := scenario.AddSite(3)
+		scenario.finishGrowth()
+		closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+		open := scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", addedSite))
+		scenario.settle(makeFile(lost, closing, open, scenario.recordWrite(0, closeRequest)))
+		scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
+	})
+}
