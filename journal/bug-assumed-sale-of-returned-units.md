@@ -34,6 +34,9 @@ Cost: no rollback afterwards. While the upgrade is pending, the command is refus
 That protected nothing: a node that returns with the previous release is rejected by its peers, and is not ready until it is upgraded. The notice was printed only after the last step, so an interrupted run had finalized in silence.
 Both are fixed. The refusal for a running node of the previous release stays, since the raise would disconnect it. Upgrading such nodes beside frozen shards, and then settling, worked.
 
+A second model settled on real processes beside a node of the previous release that was dead or paused, at the recovered site, or paused at the other. On its return it responded only with `503`, every shard served, and no refund was resold.
+It rejoined once upgraded. A kill of the command after the raise, and then of every node, left a settlement that a repeat finished. No kill hit the instant at which only some nodes had the version.
+
 ## Still open
 
 - A lost grant that is sent again is decided anew, and so is the creation of a pool that no shard knows, which a model that tested the operator's tools showed to oversell.

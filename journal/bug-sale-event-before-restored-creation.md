@@ -11,3 +11,6 @@ A model that reviewed the settlement found it with the promise check, in one of 
 **Cost.** Until the settlement, neither the feed nor a backup has a close of such a pool.
 
 **Test.** `TestFeedHasALostCreationBeforeThePoolsClose`.
+
+**Review.** A second model killed a site of real processes during creations, and closed the pools before the settlement. Without the fix, 68 lost creations had `scheduled` and `closed` before `created`. With it, none of 31 had.
+After a further loss of every site before the settlement, 37 such pools were closed, and had both events in order.

@@ -34,3 +34,5 @@ This case has a twin with the same file and the same records, in which an unrest
 
 A second model reviewed the fix on real processes with restricted tokens. It found in the simulator that a `409 released` no longer proved an unanswered release in such a cluster, so the confirm's repeat succeeded.
 Only the grant itself gives that refusal, so it is proof again: `TestRefusalProvesAnUnansweredReleaseThatAnotherScopeMayHaveSent`. A `cancelled` can come from another scope's closure, and proves nothing there.
+
+A third model ran the case of the overtaken cancel on real processes with two channels' tokens. A cancel or release without a `response` was refused after a lost grant, and applied to an inherited one. With the responses, each order ended in its true state.

@@ -30,3 +30,6 @@ The pool would have to be in the response to a cancel, which changes that respon
 
 Seed 191 of the `loss` variant once replayed a cart's `sold_out` without a pool. A model that reviewed the settlement found another cause: a release had closed the id with `grant_not_found`, and the simulator's file omitted that line.
 The later, empty release then proved a `sold_out`. With the line the replay is `cancelled`, so the simulator now lists it, as the runbook asks: `TestRecordedCallsHaveTheRefusalThatClosedAnID`.
+
+A second model checked that on real processes, with the id closed by a confirm, a release or a cancel. With that line's response the replay was `cancelled`. With the line unanswered it was `cancelled` or decided anew, and never `sold_out`.
+So only a file that omits the write has the symptom, and the simulator's file was wrong.
