@@ -27,3 +27,5 @@ were at its members, which doubles a handoff's time. That became false within mi
 **Fix.** A broker with frequent requests reports that change at the next tick. The opposite change still waits, so the cost is at most one more lease request per renewal.
 
 **Test.** `TestOutdatedRateHintDoesNotStarveRefusals` runs that seed. Seeds 0 to 299 pass.
+
+A second model reverted this fix after later changes had shifted the simulator's schedules. That test and seeds 0 to 299 then passed without it, so no test guards it now.
