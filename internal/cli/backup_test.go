@@ -123,3 +123,10 @@ func TestBackupAndRecoveryExitWithUnavailableIfNoNodeResponds(t *testing.T) {
 		{"cluster recover --site fra --timeout 100ms", exitUnavailable, "no node of the configuration responds"},
 	})
 }
+
+// A confirm can take effect 2 minutes after its 503, in addition to the margin of 1 minute for any call.
+func TestRecoveryAdvisesAnExportThatIncludesDetachedCalls(t *testing.T) {
+	longtest.SkipByDefault(t)
+	startSecuredCluster(t, nil)
+	runRemoteSteps(t, []remoteStep{{"cluster recover fra/0 --force --timeout 60s", 0, "from 3 minutes before the earliest KNOWN UNTIL"}})
+}

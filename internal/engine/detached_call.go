@@ -12,7 +12,8 @@ import (
 
 const (
 	// maxDetachedCalls and MaxCalls together fit in slotBits.
-	maxDetachedCalls    = 32768
+	maxDetachedCalls = 32768
+	// A settlement's export must begin this much earlier: see "Settle" in docs/runbook.md.
 	detachedCallTimeout = 2 * time.Minute
 )
 
