@@ -22,3 +22,5 @@ If no registrar survives, nothing shows that the shard never served, so it is cr
 **Tests.** `TestBackupSkipsAnAddedShardOnlyUntilItServes`, `TestRecoveryLeavesAnUncreatedShardToTheBootstrap`, `TestRecoveryRetiresAShardThatWasCreatedButNeverServed` and `TestRecoveryWaitsForNoUncreatedShardOnADeadMachine`.
 
 A second model reviewed the fix on real processes: a backup of a grown cluster of `121a5fa5` includes the added site, and a recovery beside an unstarted site finishes once its nodes run.
+
+A third model restored a backup that listed an uncreated shard. No registrar survives then, so it needs consent, but the error advised `--from`, which had been given. It now says that the backup lacks the shard too: `TestRestoreNamesAnUncreatedShardAsAbsentFromTheBackup`.

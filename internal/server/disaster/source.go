@@ -42,6 +42,8 @@ func (c *Coordinator) selectSource(shard topology.ShardID, options *RecoverOptio
 	slices.SortStableFunc(histories, func(left, right Source) int { return cmp.Compare(right.Log.RecoveryNumber, left.Log.RecoveryNumber) })
 	problem := c.findMissingHolder(shard, sources)
 	switch {
+	case len(histories) == 0 && len(options.Sources) > 0:
+		histories, problem = []Source{{}}, cmp.Or(problem, "neither a node nor the backup has its records; it has lost nothing if it was never created, and otherwise needs a later backup")
 	case len(histories) == 0:
 		histories, problem = []Source{{}}, cmp.Or(problem, "no node has its records; if there is a backup, repeat this command with --from")
 	case len(histories) > 1 && histories[0].Log.RecoveryNumber == histories[1].Log.RecoveryNumber:

@@ -89,3 +89,16 @@ func TestSiteWithoutCreatedShardsCanHoldTheOnlyCopyOfARemotelyDurableGrant(t *te
 	scenario.destroySite(0)
 	scenario.expectConsentError("may hold its latest off-site copy", disaster.RecoverOptions{Shards: scenario.listSiteShards(0)})
 }
+
+func TestRestoreNamesAnUncreatedShardAsAbsentFromTheBackup(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3}}, 90)
+	scenario.AddShards(0, 1)
+	backup := scenario.updateBackup(disk.NewMemoryFS())
+	scenario.Destroy(scenario.cluster.ListNodes()...)
+	scenario.startNodes(scenario.cluster.ListNodes())
+	options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
+	err := backup.AddToOptions(scenario.cluster, &options)
+	scenario.require(err == nil, "AddToOptions: %v", err)
+	scenario.expectConsentError("neither a node nor the backup has its records", options)
+}
