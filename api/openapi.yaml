@@ -849,6 +849,7 @@ components:
       description: |
         1 to 255 bytes of UTF-8 without control characters. An id of the form @SITE:REST is decided in that site,
         and one of the form @SITE/17:REST by its shard 17. An unknown site or shard, or a leading zero or sign, is 400.
+        A node whose configuration is outdated, or that reaches no serving shard, gives 503 for an unknown one.
         A new pool name, grant id or adjustment id must not begin or end with a slash or a backslash, nor have
         "." or ".." as one of the segments that those characters separate. A new pool name must also not end in one of
         those characters followed by adjustments, audit, close, grants, open, placement or schedule.

@@ -39,3 +39,7 @@ It measures again after each change of the configuration. The move is an ordinar
 **Review.** A second model found in the simulator that a response to a query from before a cut counted as a slow round trip. In sites of four or more nodes, a near site then counted as distant for the rest of the leadership:
 the copy stayed in its region, or moved needlessly inside one. A response to a repeated query is now no sample, and restarts the rounds. Both `TestLateResponsesAfterACut…` tests fail without that.
 One attempt on real processes did not show the bug. On those, 12 shards began 15 sessions in 32 s with round trips of 1 to 12 ms, and 16 without a delay on a busy disk. No grant was lost.
+
+A third model looked for copies that keep moving, on real processes, and found none. A site that has once been near stays so for the leadership and configuration, so delays alone move a copy at most once per site.
+Without a delay, 12 shards began 12 sessions in 2 minutes. With one node left in the distant site, or with its disks nearly full, the copies settled within 25 s.
+On those disks the leaders first tried the distant nodes in turn, and three remotely durable writes got `503`.
