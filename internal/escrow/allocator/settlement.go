@@ -120,9 +120,7 @@ func (settler *settler) readPools(cursor string, report *protocol.RecoveryReport
 			part.LacksCreation = !hasCreation && !settler.recordError(err)
 		}
 		if settler.ledger.IsFrozen() && row.IsDeleted {
-			var err error
-			part.CompactedPurgeMillis, err = settler.ledger.GetCompactedPurgeTime(account.Name, settler.Cluster.EventRetention)
-			settler.recordError(err)
+			settler.recordError(settler.ledger.DescribeCompactedPurge(&part, settler.Cluster.EventRetention))
 		}
 		report.Pools = append(report.Pools, part)
 	}

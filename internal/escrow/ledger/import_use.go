@@ -76,14 +76,17 @@ func (current *importer) saveLostEventMarkers() error {
 	return nil
 }
 
-// GetCompactedPurgeTime returns the Unix time of an inherited purge of pool whose event retention has ended, or else 0.
-func (ledger *Ledger) GetCompactedPurgeTime(pool string, retention time.Duration) (timeMillis int64, err error) {
-	header, _, _, err := ledger.readRecord(purgeRecordPrefix + pool)
-	isInherited := header.timeMillis < cmp.Or(ledger.identity.StartedAtMillis, math.MaxInt64)
-	if isInherited && header.timeMillis+retention.Milliseconds() <= ledger.wallMillis {
-		timeMillis = header.timeMillis
+// DescribeCompactedPurge reports in part a purge of its pool whose event retention has ended.
+func (ledger *Ledger) DescribeCompactedPurge(part *protocol.RecoveryPool, retention time.Duration) error {
+	switch header, _, found, err := ledger.readRecord(purgeRecordPrefix + part.Pool); {
+	case err != nil || !found || header.timeMillis+retention.Milliseconds() > ledger.wallMillis:
+		return err
+	case header.timeMillis < cmp.Or(ledger.identity.StartedAtMillis, math.MaxInt64):
+		part.CompactedPurgeMillis = header.timeMillis
+	default:
+		part.HasCompactedLaterPurge = true
 	}
-	return timeMillis, err
+	return nil
 }
 
 func (current *importer) probeUses() (err error) {
