@@ -23,7 +23,11 @@ The fuzzer then found two more cases. A removal by another scope's token, which 
 And a live pool was deleted with its orders: its deletion's retry had got `pool_in_use`, but the replay of a `pool_not_found` from before its creation counted as the proof of the attempt. That refusal now answers the attempts before it.
 Such a replay also proved a deletion that had no response at all. A `pool_not_found` is now ignored if its request has an earlier one in the file, or an attempt before the pool's creation.
 
-**Still open:** if the first `pool_not_found` precedes the file, its replay looks like a new refusal. Only the id's home could tell, from its saved refusal, and the command does not ask it. That has not been attempted.
+If the first one precedes the file, only a shard can tell. The command therefore asks the id's home, or the origin for an open, close, schedule or placement, and ignores a refusal that is saved there for a pool without a tombstone.
+A true proof can be ignored too, if that shard has the refusal but no tombstone. The pool then exists until the deletion's repeat.
+
+**Still open:** a deletion with an `Idempotency-Key` from before the pool's creation replays its `pool_not_found` too. A line has no key, so it equals that of a retry whose first attempt has deleted the pool.
+A fix needs the key in the line. That has not been attempted.
 
 The first version dropped a refused grant's attempt in every case. A model that reviewed it showed that the attempt can have succeeded before its pool's deletion. Without its line, that order's release was applied to
 the id's next order. A decision's attempt now stays if all its pools can have been deleted.
@@ -32,7 +36,7 @@ Cost: one more request for the ids that have an unanswered grant. If restricted 
 
 ## Test
 
-`TestSettlementSkipsAnAttemptWhoseRetryTookNoUnits`, `TestSettlementSkipsAnUnansweredGrantOfADecidedID`, `TestSettlementSkipsARefusedCreation`, `TestReplayedNotFoundProvesNoRefusedDeletion`, `TestReplayedNotFoundProvesNoUnansweredDeletion`, `TestKnownBugReplayOfAnUnlistedNotFoundProvesADeletion`, `TestSettlementSkipsAnUnansweredRemovalThatAnotherScopeMayHaveSent`, `TestRefusedRetryAfterADeletionKeepsTheAttemptsUse`, `TestRecordedRefusalHoldsForAllAttempts`, `TestSettlementReproducesRandomOrdersWithRetries`.
+`TestSettlementSkipsAnAttemptWhoseRetryTookNoUnits`, `TestSettlementSkipsAnUnansweredGrantOfADecidedID`, `TestSettlementSkipsARefusedCreation`, `TestReplayedNotFoundProvesNoRefusedDeletion`, `TestReplayedNotFoundProvesNoUnansweredDeletion`, `TestSavedNotFoundProvesNoDeletion`, `TestKnownBugReplayOfARefusedDeletionProvesAnother`, `TestSettlementSkipsAnUnansweredRemovalThatAnotherScopeMayHaveSent`, `TestRefusedRetryAfterADeletionKeepsTheAttemptsUse`, `TestRecordedRefusalHoldsForAllAttempts`, `TestSettlementReproducesRandomOrdersWithRetries`.
 
 ## Review
 

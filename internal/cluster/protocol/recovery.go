@@ -266,6 +266,8 @@ type ImportProbe struct {
 	IsSaved []bool
 	// IsSoldOut is the outcome of that record. Its Pools have then had no units, and can include those of earlier uses.
 	IsSoldOut bool
+	// HasEarlyRefusal says that a call has a saved CodePoolNotFound for a pool that the shard does not know to be deleted.
+	HasEarlyRefusal bool
 }
 
 // ImportedCall is a write, and what its response says about its effect.

@@ -400,8 +400,8 @@ func (z *Import) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportProbe) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
 	for za0001 := range z.Pools {
 		o = msgp.AppendString(o, z.Pools[za0001])
@@ -416,6 +416,7 @@ func (z *ImportProbe) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.IsSaved[za0003])
 	}
 	o = msgp.AppendBool(o, z.IsSoldOut)
+	o = msgp.AppendBool(o, z.HasEarlyRefusal)
 	return
 }
 
@@ -519,6 +520,14 @@ func (z *ImportProbe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasEarlyRefusal, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasEarlyRefusal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -541,7 +550,7 @@ func (z *ImportProbe) Msgsize() (s int) {
 	for za0002 := range z.EarlierPools {
 		s += msgp.StringPrefixSize + len(z.EarlierPools[za0002])
 	}
-	s += msgp.ArrayHeaderSize + (len(z.IsSaved) * (msgp.BoolSize)) + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (len(z.IsSaved) * (msgp.BoolSize)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -106,8 +106,21 @@ func (current *importer) probeUses() (err error) {
 		if probe.IsSaved, err = append(probe.IsSaved, isSaved), savedErr; err == nil && !isSaved {
 			err = current.addEarlierPools(probe, &call.Request)
 		}
+		if err == nil && !probe.HasEarlyRefusal {
+			probe.HasEarlyRefusal, err = current.hasEarlyRefusal(&call.Request)
+		}
 	}
 	return err
+}
+
+// hasEarlyRefusal is as in protocol.ImportProbe.
+func (current *importer) hasEarlyRefusal(request *protocol.Request) (bool, error) {
+	if request.Operation.IsSaleCall() {
+		sale, err := current.GetEarlySale(request.Pool)
+		return IsSaleCallRefused(&sale, cmp.Or(request.Query, &protocol.Query{}).SaleCallID) && !current.isPoolDeleted([]byte(request.Pool)), err
+	}
+	refusal, _, err := current.GetRefusal(request)
+	return refusal.Code == protocol.CodePoolNotFound && !current.isPoolDeleted([]byte(cmp.Or(refusal.Pool, request.Pool))), err
 }
 
 // addEarlierPools looks for a result of request that another use of the id has left.

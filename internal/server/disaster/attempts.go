@@ -2,6 +2,7 @@ package disaster
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -12,14 +13,15 @@ import (
 
 // attemptKey is equal for the attempts of one write.
 type attemptKey struct {
-	refusalKey, parent string
-	opensAtMillis      int64
+	refusalKey, parent, saleCallID string
+	opensAtMillis                  int64
 }
 
 func makeAttemptKey(request *protocol.Request) attemptKey {
 	key := attemptKey{refusalKey: ledger.GetRefusalKey(request)}
 	if request.Query != nil {
 		key.parent, key.opensAtMillis = protocol.GetParent(request.Query.Ancestors), request.Query.OpensAtMillis
+		key.saleCallID = request.Query.SaleCallID
 	}
 	return key
 }
@@ -57,6 +59,41 @@ func omitReplayedNotFound(calls []RecordedCall) []RecordedCall {
 		selected = append(selected, call)
 	}
 	return selected
+}
+
+// omitSavedNotFound is omitReplayedNotFound for a first refusal that precedes the file. Only the shard that has saved it can tell.
+func (s *settlement) omitSavedNotFound() error {
+	var probes []*plannedImport
+	isAttempted := map[string]bool{}
+	for _, call := range s.options.Calls {
+		switch pool, refused := call.Request.Pool, call.RefusedRequest; {
+		case call.Request.Operation != protocol.OperationDeletePool:
+		case call.IsUncertain():
+			isAttempted[pool] = true
+		case isAttempted[pool] && refused != nil:
+			shard, err := s.Cluster.GetHomeShard(refused.ID)
+			if refused.Operation.IsSaleCall() {
+				shard = s.Cluster.GetOrigin(pool)
+			} else if err != nil {
+				return fmt.Errorf("line=%d: %w", call.LineNumber, err)
+			}
+			probe := &plannedImport{Import: protocol.Import{ID: refused.ID, IsProbe: true}, shard: shard, lineNumbers: []int{call.LineNumber}}
+			for _, channel := range append([]string{refused.Channel}, call.PossibleChannels...) {
+				probe.Calls = append(probe.Calls, protocol.ImportedCall{Request: *refused})
+				probe.Calls[len(probe.Calls)-1].Request.Channel = channel
+			}
+			probes = append(probes, probe)
+		}
+	}
+	if err := s.exchangeImports(probes, true); err != nil {
+		return err
+	}
+	mayBeReplay := map[int]bool{}
+	for _, probe := range probes { // A survivor of an earlier release returns no Probe.
+		mayBeReplay[probe.lineNumbers[0]] = probe.result.Probe == nil || probe.result.Probe.HasEarlyRefusal
+	}
+	s.options.Calls = slices.DeleteFunc(s.options.Calls, func(call RecordedCall) bool { return mayBeReplay[call.LineNumber] })
+	return nil
 }
 
 // isLastingDecision reports whether call's record would still exist. Otherwise call can have succeeded before a deletion and

@@ -89,7 +89,7 @@ func (s *settlement) findFrozenHome(id string) (home topology.ShardID, isFrozen 
 
 // Settle ends the quarantine of every pool. It changes nothing until a dry run has found no conflict and no deficit.
 func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
-	s := &settlement{Coordinator: c, options: options, hasPendingWrite: map[string]bool{}, startedAtMillis: math.MaxInt64}
+	s := &settlement{Coordinator: c, options: options, pools: map[string]*poolSum{}, hasPendingWrite: map[string]bool{}, startedAtMillis: math.MaxInt64}
 	s.options.Calls = s.omitRefusedAttempts(omitReplayedNotFound(options.Calls), func(call *RecordedCall) bool { return !call.IsDecision() }) // planCalls omits the others.
 	if err := s.findFrozenShards(); err != nil || len(s.frozenShards) == 0 {
 		return s.result, err
@@ -207,6 +207,9 @@ func (s *settlement) checkImportVersions() error {
 }
 
 func (s *settlement) planImports() ([]*plannedImport, error) {
+	if err := s.omitSavedNotFound(); err != nil {
+		return nil, err
+	}
 	if err := s.pollShards(); err != nil {
 		return nil, err
 	}

@@ -92,6 +92,8 @@ func isRefusalOfAllAttempts(code string, request *protocol.Request, cluster *top
 	switch {
 	case request.Operation == protocol.OperationCreatePool:
 		return code == refusals[protocol.CodePoolExists].problem.code
+	case request.Operation.IsSaleCall():
+		return code == refusals[protocol.CodePoolNotFound].problem.code
 	case request.ID == "":
 		return false
 	case code == refusals[protocol.CodeCancelled].problem.code || code == refusals[protocol.CodeGrantNotFound].problem.code:

@@ -101,18 +101,19 @@ func TestKnownBugRestoreReusesTheNumberOfTheSeventeenthLostRecovery(t *testing.T
 }
 
 // See journal/bug-settlement-applied-refused-attempt.md.
-func TestKnownBugReplayOfAnUnlistedNotFoundProvesADeletion(t *testing.T) {
+func TestKnownBugReplayOfARefusedDeletionProvesAnother(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "has been deleted", func(t *testing.T) {
 		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
-		early, order := makePoolGrant(scenario.MakeID(0), "friday", 1), makePoolGrant(scenario.MakeID(0), "friday", 2)
+		early, order := makeForcedDeletion("friday"), makePoolGrant(scenario.MakeID(0), "friday", 2)
+		early.Query.DeletionKey = "early"
 		scenario.expectCode(protocol.CodePoolNotFound, 0, early)
 		scenario.createPoolAt(0, "friday", 10)
 		scenario.recordWrite(0, order)
 		scenario.RunFor(witnessDelay)
 		deletion := protocol.Request{Operation: protocol.OperationDeletePool, Pool: "friday"}
-		replay := makeLine(deletion, new(scenario.expectCode(protocol.CodePoolNotFound, 0, early).Response))
-		replay.RefusedRequest = &early
+		scenario.expectCode(protocol.CodePoolNotFound, 0, early)
+		replay := scenario.parseNotFoundLine(`"op":"delete"`)
 		scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
 		scenario.settle(makeFile(makeUnansweredCall(deletion), replay))
 		read := scenario.Execute(0, protocol.Request{Operation: protocol.OperationGetGrant, ID: order.ID})
