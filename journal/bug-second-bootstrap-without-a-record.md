@@ -41,5 +41,13 @@ So did those with a replaced machine, a read-only or full directory, a new `clus
 - **A hung configuration disk stopped the event loop.** With that file system frozen during a growth, the voters of the new shard hung, and the bootstrap timed out. The loop now waits 2 s at most, and not at all while an earlier operation hangs.
   Meanwhile the node counts as having a record, so it permits no creation. A record on such a disk is saved late, after the shard's first response. Test: `TestHungConfigurationDiskPreventsACreationWithoutBlocking`.
 - **A stale `bootstrapped.map_version` prevented a growth.** The master copy was lost, a restore used the backup's configuration, and the nodes kept their copies. The next addition reused the recorded version, and its bootstrap was refused.
-  An addition to a recovered configuration without any record now writes version 0, which `copy_files` distributes. Until that bootstrap succeeds, only `created-shards` protects earlier added shards at the nodes.
+  An addition to a recovered configuration without any record now writes one, which `copy_files` distributes.
   Test: `TestAdditionToARestoredConfigurationWithoutARecordReplacesTheNodesCopies`.
+
+**Second review.** On real processes, another model finished a first bootstrap and a growth on a frozen configuration disk. The records appeared after the thaw, and prevented a second bootstrap.
+It found that the repair above lost grants. It wrote version 0, and so erased the nodes' record of every earlier addition. With `created-shards` unwritable, the initial site recovered and an added site unmounted,
+the next growth created that site again, and its grant got `404`. The record now has the version before the addition. That case is then refused, and a growth after a restore still finishes, also if the backup lists an added shard.
+Test: `TestAdditionWithoutARecordKeepsEarlierAdditionsRecorded`.
+
+The cost, from reading only: if that configuration already lists an uncreated addition, and the nodes have `bootstrapped`, they refuse to create it and name the file. The command cannot distinguish it from an unmounted one.
+Finish the bootstrap before another addition.

@@ -76,12 +76,12 @@ func limitCreatedMapVersion(file *config.File, maxVersion uint32) error {
 	if err != nil {
 		return err
 	}
-	if createdVersion > maxVersion {
-		return config.WriteCreatedMapVersion(recordPath, maxVersion)
-	}
 	// A backup has no record. A node's copy of the lost one would prevent the creation, until this file replaces it.
-	if _, err := os.Lstat(recordPath); errors.Is(err, os.ErrNotExist) && !isVersionRecorded && len(file.Cluster.Recoveries) > 0 {
-		return config.WriteCreatedMapVersion(recordPath, 0)
+	// That copy may cover every earlier addition, so this file must too.
+	_, err = os.Lstat(recordPath)
+	mayBeLost := errors.Is(err, os.ErrNotExist) && !isVersionRecorded && len(file.Cluster.Recoveries) > 0
+	if createdVersion > maxVersion || mayBeLost {
+		return config.WriteCreatedMapVersion(recordPath, maxVersion)
 	}
 	return nil
 }

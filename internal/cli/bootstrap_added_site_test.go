@@ -83,6 +83,22 @@ func TestAdditionToARestoredConfigurationWithoutARecordReplacesTheNodesCopies(t 
 	}
 }
 
+// The new record replaces the nodes' copies, which may be their only record of an earlier addition.
+func TestAdditionWithoutARecordKeepsEarlierAdditionsRecorded(t *testing.T) {
+	writeSingleNodeConfig(t, "127.0.0.1:7400", "127.0.0.1:7401")
+	checkCommandLine(t, "site add iad=127.0.0.1", false, "")
+	text, err := os.ReadFile(config.FileName)
+	requireNoError(t, err)
+	text = append(text, "\n[[recoveries]]\nmap_version = 1\nshards = [{ name = \"fra/0\", replicas = [\"fra-0\"] }]\n"...)
+	requireNoError(t, os.WriteFile(config.FileName, text, 0o600))
+	for range 2 { // The second addition must not record the first, which is uncreated.
+		checkCommandLine(t, "node add --shard fra 127.0.0.1", false, "")
+		if version, _, err := config.ReadCreatedMapVersion(config.BootstrapRecordName); err != nil || version != 1 {
+			t.Errorf("got version=%d and err=%v, expected version 1, that of site=iad", version, err)
+		}
+	}
+}
+
 func TestNodeOfAnAddedSiteRefusesASecondCreationAfterARecovery(t *testing.T) {
 	longtest.SkipByDefault(t)
 	loseInitialSiteAndUnmountAddedSite(t, false)
