@@ -3,10 +3,12 @@ package devcluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 
@@ -19,9 +21,23 @@ import (
 // was interrupted is thus completed, but emptied data directories are not taken for a new cluster.
 const bootstrapMarkerName = "needs-bootstrap"
 
+func isFileMissing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// checkDataExists refuses a created cluster without any data directory. Its nodes would halt, which counts as ready.
+func (cluster *Cluster) checkDataExists() error {
+	hasData := func(node *node) bool { return !isFileMissing(node.dataDirectory) }
+	if isFileMissing(filepath.Join(cluster.directory, bootstrapMarkerName)) && !slices.ContainsFunc(cluster.nodes, hasData) {
+		return fmt.Errorf("directory=%q has no node's data, so its cluster cannot resume; put the data back, or delete the whole directory to start a new cluster", cluster.directory)
+	}
+	return nil
+}
+
 func (cluster *Cluster) bootstrapIfNew(ctx context.Context) error {
 	markerPath := filepath.Join(cluster.directory, bootstrapMarkerName)
-	if _, err := os.Stat(markerPath); errors.Is(err, fs.ErrNotExist) {
+	if isFileMissing(markerPath) {
 		return nil
 	}
 	if err := cluster.waitForNodes(ctx, cluster.nodes[:1], (*node).requestBootstrap); err != nil {

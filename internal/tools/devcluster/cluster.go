@@ -100,6 +100,9 @@ func (cluster *Cluster) launchNodes(ctx context.Context, options Options) (err e
 	for _, id := range listActiveNodes(cluster.file.Cluster) {
 		cluster.nodes = append(cluster.nodes, newNode(cluster, id))
 	}
+	if err := cluster.checkDataExists(); err != nil {
+		return err
+	}
 	// A runtime sized for the whole machine in every process wastes CPU on spinning threads. The
 	// user's own GOMAXPROCS comes later in the list, and so wins.
 	cpuCount := runtime.GOMAXPROCS(0)

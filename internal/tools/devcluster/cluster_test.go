@@ -258,6 +258,29 @@ func TestClusterResumesWithItsLayout(t *testing.T) {
 	}
 }
 
+func TestStartRefusesADirectoryWhoseDataIsDeleted(t *testing.T) {
+	cluster := startTestCluster(t)
+	cluster.Stop()
+	startAndStop := func() error {
+		resumed, err := Start(t.Context(), Options{Directory: cluster.directory})
+		if err == nil {
+			resumed.Stop()
+		}
+		return err
+	}
+	requireNoError(t, os.RemoveAll(cluster.nodes[0].dataDirectory))
+	requireNoError(t, startAndStop())
+
+	requireNoError(t, os.RemoveAll(filepath.Join(cluster.directory, "data")))
+	for range 2 { // A refusal must create no data directory.
+		requireErrorText(t, startAndStop(), "has no node's data")
+	}
+
+	// The first start was interrupted before it started a node.
+	requireNoError(t, os.WriteFile(filepath.Join(cluster.directory, bootstrapMarkerName), nil, 0o600))
+	requireNoError(t, startAndStop())
+}
+
 func TestNodesDieWithTheSupervisor(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has a parent-death signal")
