@@ -11,3 +11,7 @@
 **Cost.** A restarted node of an added site makes no ids until it leads a shard or hears of one that serves.
 
 **Test.** `TestNodeOfAnAddedSiteMakesNoIDsUntilItServes`.
+
+**Review.** On real processes, a model got ids at an added site's voters and spare during a cut, within 0.4 s of each one's restart or upgrade in that cut, and between a recovery and its settlement. Their grants succeeded, and no ready node refused ids.
+A proxy passed on the `503` of an uncreated site, and made ids afterwards. If the whole site restarts in a cut, its shards wait for the heal, and now so do its ids.
+That error advised only a bootstrap, so it now also names the status.

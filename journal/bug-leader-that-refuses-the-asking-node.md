@@ -12,3 +12,5 @@ It does not count as serving, so a bootstrap and a removal still wait. The same 
 If most of a shard's voters lack the file, the status still says `no quorum` or `no node of the site responds`, and advises to ask one of them, or to repair the network.
 
 **Test.** `TestShardWhoseFollowersHaveAnUnreachableLeaderIsNotStopped`.
+
+**Review.** A model saw the test fail without the fix. On real processes, shards were still `degraded` beside one paused or dead voter, and `stopped` with two dead, or with one dead and one or two wiped. It did not repeat the outdated leader.
