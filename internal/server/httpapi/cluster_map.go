@@ -60,7 +60,7 @@ func (server *Server) admitSiteWeights(exchange *Exchange, request *protocol.Req
 func (server *Server) checkSiteServes(siteIndex int) error {
 	site := &server.backend.GetCluster().Sites[siteIndex]
 	if site.MapVersion > 0 && site.MapVersion > server.backend.GetStatus().ServingMapVersion {
-		return fmt.Errorf("site=%s is not known to serve yet; finish `escrowd cluster bootstrap`", site.Name)
+		return fmt.Errorf("site=%s is not known to serve; `escrowd cluster status` names the remedy, which for a new site is `escrowd cluster bootstrap`", site.Name)
 	}
 	return nil
 }

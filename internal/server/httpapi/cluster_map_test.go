@@ -49,7 +49,7 @@ func TestSiteWeightsWaitUntilAnAddedSiteServes(t *testing.T) {
 		expectedStatus   int
 	}{{"PUT /v1/pools/show", `{"limit":5,`, 201}, {"PUT /v1/pools/show/placement", `{"id":"a",`, 200}} {
 		backend.ServingMapVersion.Store(0)
-		fixture.sendCall(test.call, test.bodyPrefix+`"site_weights":{"fra":1,"lhr":1}}`).assertContains(t, 503, "site=lhr")
+		fixture.sendCall(test.call, test.bodyPrefix+`"site_weights":{"fra":1,"lhr":1}}`).assertContains(t, 503, "site=lhr is not known to serve; `escrowd cluster status`")
 		fixture.sendCall(test.call, test.bodyPrefix+`"site_weights":{"fra":1,"lhr":0}}`).assertContains(t, test.expectedStatus, "")
 		backend.ServingMapVersion.Store(1)
 		fixture.sendCall(test.call, test.bodyPrefix+`"site_weights":{"fra":1,"lhr":1}}`).assertContains(t, test.expectedStatus, "")
@@ -60,7 +60,7 @@ func TestNodeOfAnAddedSiteMakesNoIDsUntilItServes(t *testing.T) {
 	backend := &apitest.Backend{Cluster: apitest.NewCluster(2, "fra", "lhr"), Node: topology.MakeNodeID(1, 0)}
 	backend.Cluster.Sites[1].MapVersion = 1
 	fixture := startBackendFixture(t, backend)
-	fixture.sendCall("POST /v1/ids", "").assertContains(t, 503, "site=lhr")
+	fixture.sendCall("POST /v1/ids", "").assertContains(t, 503, "site=lhr is not known to serve; `escrowd cluster status`")
 	backend.ServingMapVersion.Store(1)
 	fixture.sendCall("POST /v1/ids", "").assertContains(t, 200, "@lhr/0:")
 }
