@@ -146,6 +146,9 @@ func (prober *prober) recordReply(route *route) {
 }
 
 func (prober *prober) recordQueryResponse(from topology.NodeID, roundTrip time.Duration) {
+	if roundTrip < 0 {
+		return // The query was from an earlier process.
+	}
 	site := prober.getSiteAt(from.GetSiteIndex())
 	site.evidence.clearRounds()
 	site.delay.recordRoundTrip(prober.engine.now.Monotonic, from, roundTrip)

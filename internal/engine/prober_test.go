@@ -72,6 +72,7 @@ func TestOnlyTheShortestRoundTripDelaysTheDetectionOfACut(t *testing.T) {
 		{nil, time.Second},
 		{[]time.Duration{5 * time.Second, 400 * time.Millisecond, 5 * time.Second}, time.Second},
 		{[]time.Duration{900 * time.Millisecond}, 1450 * time.Millisecond},
+		{[]time.Duration{-time.Minute, 900 * time.Millisecond}, 1450 * time.Millisecond}, // The first query was from an earlier process.
 		{[]time.Duration{5 * time.Second}, 2050 * time.Millisecond},
 	} {
 		engine, _ := newRefusalCounter(t)
