@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -9,10 +10,12 @@ import (
 
 // Link is the transfer history of one pool between this shard and one peer.
 type Link struct {
-	Peer    topology.ShardID
-	pool    *Pool
-	row     LinkRow
-	isDirty bool
+	Peer topology.ShardID
+	// ConfirmedAt is the monotonic time at which the peer last confirmed units in this term, or 0. It is not stored.
+	ConfirmedAt time.Duration
+	pool        *Pool
+	row         LinkRow
+	isDirty     bool
 }
 
 // GetLinks returns the pool's links. The caller must not modify the slice.

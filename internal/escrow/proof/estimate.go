@@ -44,12 +44,17 @@ func (pool *Pool) GetEstimate(now time.Duration) Estimate {
 	return estimate
 }
 
-// getOldestReportTime returns when the oldest of the reports in addRemoteAvailability was requested, or now.
+// getOldestReportTime returns when the oldest of the reports in addRemoteAvailability was requested, or now. It returns 0 if one was
+// requested before its site confirmed a transfer from this shard: those units are then counted nowhere, unless a push has arrived.
 func (pool *Pool) getOldestReportTime(now time.Duration) time.Duration {
 	oldest := now
 	for siteIndex := range pool.sources {
 		if siteIndex != pool.tree.GetSiteIndex() && now < pool.leases.GetExpiry(siteIndex) {
-			oldest = min(oldest, pool.sources[siteIndex].grant.RequestedAt)
+			source := &pool.sources[siteIndex]
+			if link := pool.account.FindLink(source.shard); link != nil && link.ConfirmedAt > source.grant.RequestedAt {
+				return 0
+			}
+			oldest = min(oldest, source.grant.RequestedAt)
 		}
 	}
 	return oldest
