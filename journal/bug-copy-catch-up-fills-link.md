@@ -33,3 +33,5 @@ These are the failed calls to the other site, of about 100 in 20 s, with nine sh
 so a copy of that write alone would not make it durable (`TestKnownBugRemotelyDurableWriteFailsWhileALogIsResent`).
 
 **Tests.** `TestCatchUpOfEveryShardLeavesANarrowLinkUsable` fails without the fix. `TestKnownBugMinimumCopyWindowsFillTheNarrowestLinks` is expected to fail.
+
+**Review.** A second model repeated the original case on real processes with this minimum: all 250 calls succeeded, within 0.25 s. It did not run narrower links, or measure a new session's first burst.

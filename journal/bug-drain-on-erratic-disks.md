@@ -14,3 +14,6 @@ The leader then appended entries, so its successor lost the election.
 **Still open.** Eight samples can all be short, and then no estimate from them covers the next flush. Only a fixed timeout for the slowest disk would, which would delay every failed hand-over. The two remaining seeds were not traced.
 
 **Tests.** `TestDrainOnErraticDisksNeedsOneElection` fails without the fix. `TestKnownBugDrainOnErraticDisksRepeatsTheElection` is expected to fail.
+
+**Review.** A second model froze the file systems of three real nodes twice for 0.9 s, and then paused or killed the leader. The shard sold again within 0.35 s in six of six runs.
+The expected failure still has the same check and symptom; only its search is wider, and its first seed fails.

@@ -16,3 +16,11 @@
 so only the first refusals wait, for up to a renewal and a round trip. A bound tells a member the age of its broker's reports. `TestLargeRequestIsGrantedIfThePushedReportIsLost` failed before.
 
 A second model reviewed the last fix, and found no bug in it by reading, or under random faults on real processes with round trips of 60 and 350 ms.
+
+**A transfer after that report** was still counted nowhere if its push was lost: 3 of 246 further seeds of that test failed, which a model found while it traced [another attempt](bug-parked-report-was-no-reply.md#still-open).
+Either one shortage seemed to last through two transfers, or the estimate equalled one of 15 s earlier, so the shortage seemed that old. A broker now accepts no report that it requested before that site last confirmed units from it.
+All 246 seeds then passed. It was not repeated on real processes, and a transfer between two other sites is covered only by the rule above.
+
+**Cost:** While a broker keeps sending units to another site during a cut, a request beyond the reachable units waits longer for its `503`, at most the call's 3 s. At 160 ms its median went from 0.4 to about 0.9 s. The refusals of an exhausted side took as long as before.
+
+**Test:** `TestLargeRequestIsGrantedIfATransferFollowsTheLastReport`.

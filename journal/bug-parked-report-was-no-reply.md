@@ -31,6 +31,7 @@ At 1,400 ms about half of the calls got `503 timeout`, probably because the roun
 
 **An attempt** made a starting node query one node of every other site, once a second for 3 s. Half of the seeds still failed at 900 ms: a response to the previous process's query gave a negative round trip,
 which then stood as the shortest. With those ignored, four of four passed. But `TestLargeRequestIsGrantedIfThePushedReportIsLost` then got `rights_unreachable` in 3 of its 64 seeds, at an ordinary 160 ms,
-so both changes were dropped. That failure was not traced. One guess is that the responses name a serving shard, which later counts as a fallback broker of a site that is cut off.
+so both changes were dropped. That failure was [an older bug](bug-large-request-while-rights-move.md), which the changed timing had exposed. Those three seeds pass with its fix, so the attempt is worth repeating.
+A negative round trip is now ignored (`TestOnlyTheShortestRoundTripDelaysTheDetectionOfACut`).
 
 A second model reviewed the wait for a round trip on real processes. With 80 ms, a cut was reported within 0.95 s, also after the whole site had been paused.
