@@ -28,4 +28,4 @@ were at its members, which doubles a handoff's time. That became false within mi
 
 **Test.** `TestOutdatedRateHintDoesNotStarveRefusals` runs that seed. Seeds 0 to 299 pass.
 
-A second model reverted this fix after later changes had shifted the simulator's schedules. That test and seeds 0 to 299 then passed without it, so no test guards it now.
+A second model reverted this fix after later changes had shifted the simulator's schedules. That test and seeds 0 to 299 then passed without it. `TestBrokerReportsAtTheNextTickThatTheRateIsNoLongerAtMembers` checks the rule directly, and fails without it.

@@ -11,6 +11,7 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/broker"
 	"github.com/escrowd/escrowd/internal/escrow/lease"
 	"github.com/escrowd/escrowd/internal/escrow/release"
+	"github.com/escrowd/escrowd/internal/escrow/retry"
 	"github.com/escrowd/escrowd/internal/testing/escrowtest"
 )
 
@@ -231,6 +232,28 @@ func TestBrokerAboutToRunOutReportsItsAttemptRate(t *testing.T) {
 	if sent, _ := fixture.shard.TakeMessages(origin); len(sent.LeaseRequests) != 1 || sent.LeaseRequests[0].Shortage.Rate != attemptRate {
 		t.Errorf("requests=%+v, expected one with attemptRate=%v", sent.LeaseRequests, attemptRate)
 	}
+}
+
+func TestBrokerReportsAtTheNextTickThatTheRateIsNoLongerAtMembers(t *testing.T) {
+	const memberRate = release.FrequentRequestRate - 1 // A member with a higher rate would hold a lease.
+	fixture := newSoldOutBroker(t)
+	expectHintAtNextTick := func(expected bool) {
+		t.Helper()
+		fixture.runFor(retry.Resolution)
+		for rank := 1; rank <= 2; rank++ { // With two members, the broker's own requests do not double the site's rate.
+			request := protocol.LeaseRequest{RequestedAt: fixture.now, Shortage: protocol.Shortage{Quantity: 1, Rate: memberRate}}
+			fixture.HandleRequest(fixture.now, escrowtest.GetShardID(1, rank), 1, &request)
+		}
+		fixture.runFor(0)
+		if sent, _ := fixture.shard.TakeMessages(origin); len(sent.LeaseRequests) != 1 || sent.LeaseRequests[0].Shortage.IsRateAtMembers != expected {
+			t.Fatalf("requests=%+v, expected one with IsRateAtMembers=%v", sent.LeaseRequests, expected)
+		}
+	}
+	expectHintAtNextTick(true)
+	for fixture.shortages.GetEventRate(fixture.now) < 1.5*release.FrequentRequestRate {
+		fixture.RecordShortage(fixture.now, 1)
+	}
+	expectHintAtNextTick(false)
 }
 
 func TestEstimateIsNotRequestedWhileTheFirstRequestMayBeQueued(t *testing.T) {
