@@ -67,7 +67,7 @@ func startCluster(t *testing.T) (url string) {
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "../../cmd/escrowd").CombinedOutput(); err != nil {
 		t.Fatalf("build: %v: %s", err, output)
 	}
-	basePort, err := devcluster.FindFreePorts(12)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 12)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -113,7 +113,7 @@ func TestRestoreTakesTheBackupsConfigurationInPlace(t *testing.T) {
 
 func TestBackupAndRecoveryExitWithUnavailableIfNoNodeResponds(t *testing.T) {
 	t.Chdir(t.TempDir())
-	basePort, err := devcluster.FindFreePorts(6)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 6)
 	requireNoError(t, err)
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Directory: ".", SiteCount: 1, NodesPerSite: 3, BasePort: basePort, Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(t, err)

@@ -33,7 +33,7 @@ func TestProcessesSellAndStopWhileTheirLogIsBlocked(t *testing.T) {
 	executable, err := os.Executable()
 	requireNoError(t, err)
 	t.Chdir(t.TempDir())
-	port, err := devcluster.FindFreePorts(3)
+	port, err := devcluster.FindFreePorts(t.Context(), 3)
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile("cluster.toml", fmt.Appendf(nil, `cluster_id = "test"
 replicas = 1

@@ -13,7 +13,7 @@ import (
 
 // loseInitialSiteAndUnmountAddedSite leaves no node with data of iad/0. With hasLaterShard, the recovery of fra waits for iad/0.
 func loseInitialSiteAndUnmountAddedSite(t *testing.T, hasLaterShard bool) {
-	basePort, err := devcluster.FindFreePorts(6)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 6)
 	requireNoError(t, err)
 	serveLine := writeSingleNodeConfig(t, fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1))
 	t.Setenv("ESCROWD_URL", fmt.Sprint("http://127.0.0.1:", basePort))

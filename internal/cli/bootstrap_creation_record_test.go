@@ -16,7 +16,7 @@ import (
 func TestNodeRefusesASecondBootstrapThatNoCommandHasRecorded(t *testing.T) {
 	longtest.SkipByDefault(t)
 	const bootstrapLine = "cluster bootstrap --config elsewhere/cluster.toml"
-	basePort, err := devcluster.FindFreePorts(2)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 2)
 	requireNoError(t, err)
 	serveLine := writeSingleNodeConfig(t, fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1))
 	t.Setenv("ESCROWD_URL", fmt.Sprint("http://127.0.0.1:", basePort))
@@ -42,7 +42,7 @@ func TestNodeRefusesASecondBootstrapThatNoCommandHasRecorded(t *testing.T) {
 
 func TestBootstrapBesideAStoppedShardAdvisesNoDeletion(t *testing.T) {
 	longtest.SkipByDefault(t)
-	basePort, err := devcluster.FindFreePorts(4)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 4)
 	requireNoError(t, err)
 	serveLine := writeSingleNodeConfig(t, fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1))
 	stopNode := startInProcessNode(t, serveLine)

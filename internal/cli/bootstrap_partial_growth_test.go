@@ -13,7 +13,7 @@ import (
 
 func TestBootstrapRecordsACreatedSiteBeforeItsTimeout(t *testing.T) {
 	longtest.SkipByDefault(t)
-	basePort, err := devcluster.FindFreePorts(10)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 10)
 	requireNoError(t, err)
 	serveLine := writeSingleNodeConfig(t, fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1))
 	startNode := func(name string) {

@@ -14,7 +14,7 @@ import (
 // The new incarnation of fra/1 needs the registrar iad/1, and fra/0 inherits its records only once fra/1 has started.
 func TestBootstrapCreatesTheRegistrarOfAPendingRecovery(t *testing.T) {
 	longtest.SkipByDefault(t)
-	basePort, err := devcluster.FindFreePorts(8)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 8)
 	requireNoError(t, err)
 	serveLine := writeSingleNodeConfig(t, fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1))
 	secondSite := fmt.Sprintf("\n[[sites]]\nname = \"iad\"\nshards = 1\n"+

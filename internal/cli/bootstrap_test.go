@@ -113,7 +113,7 @@ func TestOnlyAnIntactRecordOfAnotherClusterPermitsABootstrap(t *testing.T) {
 
 func TestRecordedBootstrapCreatesOnlyAddedShards(t *testing.T) {
 	longtest.SkipByDefault(t)
-	basePort, err := devcluster.FindFreePorts(4)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 4)
 	requireNoError(t, err)
 	firstLine := writeSingleNodeConfig(t, fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1))
 	secondLine := firstLine + " --node fra-1 --data-dir second"
@@ -140,7 +140,7 @@ func TestRecordedBootstrapCreatesOnlyAddedShards(t *testing.T) {
 // A request can wait in an intermediary until the nodes have rebooted on unmounted directories.
 func TestDelayedRequestOfARecordedBootstrapCreatesNoInitialShard(t *testing.T) {
 	longtest.SkipByDefault(t)
-	basePort, err := devcluster.FindFreePorts(4)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 4)
 	requireNoError(t, err)
 	firstLine := writeSingleNodeConfig(t, fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1))
 	secondLine := firstLine + " --node fra-1 --data-dir second"

@@ -30,7 +30,7 @@ func TestPoolsOfLostSite(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), saleTimeout)
 	defer cancel()
-	basePort, err := devcluster.FindFreePorts(2 * len(layout.Sites))
+	basePort, err := devcluster.FindFreePorts(t.Context(), 2*len(layout.Sites))
 	requireNoError(t, err)
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
 		Directory: t.TempDir(), IsTemporary: true, SiteCount: len(layout.Sites), NodesPerSite: 1, BasePort: basePort,

@@ -33,7 +33,7 @@ type sale struct {
 
 func startSale(t *testing.T, callerCount int, requestInterval time.Duration) *sale {
 	t.Helper()
-	basePort, err := devcluster.FindFreePorts(2 * saleNodeCount)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 2*saleNodeCount)
 	requireNoError(t, err)
 	sale := &sale{t: t}
 	sale.cluster, err = devcluster.Start(t.Context(), devcluster.Options{

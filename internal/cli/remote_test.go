@@ -53,7 +53,7 @@ func runRemoteStep(ctx context.Context, step remoteStep) error {
 
 // startRemoteCluster starts the sites fra and iad, and points ESCROWD_URL at fra-0.
 func startRemoteCluster(t *testing.T) *devcluster.Cluster {
-	basePort, err := devcluster.FindFreePorts(12)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 12)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,7 +16,7 @@ import (
 // startSecuredCluster starts three nodes with TLS, and returns the tokens that tokenOptions describe, by name.
 func startSecuredCluster(t *testing.T, tokenOptions map[string]string) (tokens map[string]string) {
 	t.Chdir(t.TempDir())
-	basePort, err := devcluster.FindFreePorts(2)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 2)
 	requireNoError(t, err)
 	checkCommandLine(t, fmt.Sprintf("init --dir . --base-port %d fra=127.0.0.1,127.0.0.2,127.0.0.3", basePort), false, "")
 	tokens = map[string]string{}

@@ -44,7 +44,7 @@ func TestBenchClusterRemovesItsWatermarks(t *testing.T) {
 }
 
 func TestResumableClusterKeepsItsWatermarks(t *testing.T) {
-	basePort, err := devcluster.FindFreePorts(2)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 2)
 	requireNoError(t, err)
 	directory := t.TempDir()
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Directory: directory, SiteCount: 1, NodesPerSite: 1, BasePort: basePort})

@@ -21,7 +21,7 @@ import (
 func TestPreviousReleaseDoesNotStartAfterAnAssumedSale(t *testing.T) {
 	t.Parallel()
 	directory, releasedBinary, binary := t.TempDir(), buildRelease(t, previousRelease), sourceOverlay{t: t}.buildBinary()
-	basePort, err := devcluster.FindFreePorts(2 * nodesPerSite)
+	basePort, err := devcluster.FindFreePorts(t.Context(), 2*nodesPerSite)
 	requireNoError(t, err)
 	stop := func(syscall.Signal) {}
 	restartCluster := func(binary string) *shop {

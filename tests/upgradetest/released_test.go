@@ -72,7 +72,7 @@ func TestLoadedDirectoriesOfEveryReleaseSurviveKillsDuringTheUpgrade(t *testing.
 		t.Run(fmt.Sprint("format=", format), func(t *testing.T) {
 			t.Parallel()
 			directory, releasedBinary := t.TempDir(), buildRelease(t, commit)
-			basePort, err := devcluster.FindFreePorts(2 * siteCount * nodesPerSite)
+			basePort, err := devcluster.FindFreePorts(t.Context(), 2*siteCount*nodesPerSite)
 			requireNoError(t, err)
 			stop := startDev(t, releasedBinary, directory, "--sites", fmt.Sprint(siteCount), "--rtt", "10ms", "--base-port", fmt.Sprint(basePort))
 			shop := newShop(t, waitForManifest(t, directory))

@@ -31,7 +31,9 @@ func StartCluster(ctx context.Context, size *workload.Cluster, parentDirectory s
 	options.IsTemporary, options.Logger = true, slog.New(slog.DiscardHandler)
 	var err error
 	if options.BasePort == 0 {
-		if options.BasePort, err = devcluster.FindFreePorts(2 * size.SiteCount * size.NodesPerSite); err != nil {
+		reservation, release := context.WithCancel(ctx)
+		defer release()
+		if options.BasePort, err = devcluster.FindFreePorts(reservation, 2*size.SiteCount*size.NodesPerSite); err != nil {
 			return nil, err
 		}
 	}

@@ -83,7 +83,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 // startTestCluster starts 2 sites of 2 nodes, in a directory whose path is too long for a socket.
 func startTestCluster(t *testing.T) *Cluster {
 	t.Helper()
-	basePort, err := FindFreePorts(8)
+	basePort, err := FindFreePorts(t.Context(), 8)
 	requireNoError(t, err)
 	directory := filepath.Join(t.TempDir(), strings.Repeat("long name ", 15))
 	cluster, err := Start(t.Context(), Options{Directory: directory, SiteCount: 2, NodesPerSite: 2, BasePort: basePort})

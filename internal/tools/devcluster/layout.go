@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -194,21 +195,40 @@ func checkAddressIsFree(address string) error {
 }
 
 // FindFreePorts returns the first of portCount consecutive loopback ports that are free now. A
-// cluster needs two per node.
-func FindFreePorts(portCount int) (basePort int, err error) {
+// cluster needs two per node. No call in any process returns them again until ctx ends, even while their nodes are stopped.
+func FindFreePorts(ctx context.Context, portCount int) (basePort int, err error) {
 	// The range ends below the ephemeral ports, which outgoing connections could take at any time.
 	const firstPort, endPort, attemptCount = 26000, 32768, 50
 	if portCount >= endPort-firstPort {
 		return 0, fmt.Errorf("portCount=%d must be below %d", portCount, endPort-firstPort)
 	}
 	for range attemptCount {
-		basePort, err = firstPort+mathrand.N(endPort-firstPort-portCount), nil
-		for offset := 0; err == nil && offset < portCount; offset++ {
-			err = checkAddressIsFree(formatAddress(basePort + offset))
-		}
-		if err == nil {
+		basePort = firstPort + mathrand.N(endPort-firstPort-portCount)
+		if err = reservePorts(ctx, basePort, portCount); err == nil {
 			return basePort, nil
 		}
 	}
 	return 0, fmt.Errorf("found no portCount=%d consecutive free ports: %w", portCount, err)
+}
+
+// reservePorts uses the UDP ports of the same numbers as locks, since nodes use only TCP.
+func reservePorts(ctx context.Context, basePort, portCount int) error {
+	var locks []net.PacketConn
+	release := func() {
+		for _, lock := range locks {
+			_ = lock.Close() // Nothing was written.
+		}
+	}
+	for port := basePort; port < basePort+portCount; port++ {
+		lock, err := net.ListenPacket("udp", formatAddress(port))
+		if err == nil {
+			locks, err = append(locks, lock), checkAddressIsFree(formatAddress(port))
+		}
+		if err != nil {
+			release()
+			return err
+		}
+	}
+	context.AfterFunc(ctx, release)
+	return nil
 }
