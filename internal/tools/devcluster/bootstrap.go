@@ -26,9 +26,12 @@ func isFileMissing(path string) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-// checkDataExists refuses a created cluster without any data directory. Its nodes would halt, which counts as ready.
+// checkDataExists refuses a created cluster whose data directories are all missing or empty. Its nodes would halt, which counts as ready.
 func (cluster *Cluster) checkDataExists() error {
-	hasData := func(node *node) bool { return !isFileMissing(node.dataDirectory) }
+	hasData := func(node *node) bool {
+		entries, err := os.ReadDir(node.dataDirectory)
+		return len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) // The node reports an unreadable directory.
+	}
 	if isFileMissing(filepath.Join(cluster.directory, bootstrapMarkerName)) && !slices.ContainsFunc(cluster.nodes, hasData) {
 		return fmt.Errorf("directory=%q has no node's data, so its cluster cannot resume; put the data back, or delete the whole directory to start a new cluster", cluster.directory)
 	}

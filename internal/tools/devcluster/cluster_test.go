@@ -51,6 +51,9 @@ func runFakeNode() error {
 	if err != nil {
 		return err
 	}
+	if err := os.WriteFile(filepath.Join(*dataDirectory, "wal"), nil, 0o600); err != nil {
+		return err
+	}
 	id, _ := file.Cluster.FindNode(*name)
 	return http.ListenAndServe(file.Cluster.GetNode(id).ClientAddress, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(writer, `{"complete": true}`)
@@ -275,6 +278,9 @@ func TestStartRefusesADirectoryWhoseDataIsDeleted(t *testing.T) {
 	for range 2 { // A refusal must create no data directory.
 		requireErrorText(t, startAndStop(), "has no node's data")
 	}
+
+	requireNoError(t, os.MkdirAll(cluster.nodes[0].dataDirectory, 0o700))
+	requireErrorText(t, startAndStop(), "has no node's data")
 
 	// The first start was interrupted before it started a node.
 	requireNoError(t, os.WriteFile(filepath.Join(cluster.directory, bootstrapMarkerName), nil, 0o600))
