@@ -311,3 +311,33 @@ func TestParentReturnsToEqualSharesAfterTheDeletionOfItsPlacedChild(t *testing.T
 		scenario.finish()
 	})
 }
+
+func TestKnownBugDeletionOfAPlacedChildEndsTheCreationWeightsOfItsParent(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "rights_unreachable", func(t *testing.T) {
+		scenario, siteWeights := newEmptyScenario(t, Config{ShardCounts: []int{3, 3, 3}}), []int64{1, 8, 1}
+		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{
+			Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 6000, Query: &protocol.Query{SiteWeights: siteWeights},
+		})
+		sibling := makeChild("automatic", showPool, 5900)
+		sibling.Query.SiteWeights = siteWeights
+		scenario.expectCode(protocol.CodeOK, 0, sibling)
+		scenario.expectCode(protocol.CodeOK, 0, makeChild("placed", showPool, 100))
+		scenario.placeChild("placed", "placement", 1)
+		scenario.expectCode(protocol.CodeOK, 0, makePoolDeletion("placed", "deletion", false))
+		scenario.RunFor(placementTimeout)
+		scenario.expectGrantInCut(1, "automatic", 4000)
+	})
+}
+
+func TestKnownBugRaiseOfAParentIgnoresItsPlacedChild(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "rights_unreachable", func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 3000)
+		scenario.expectCode(protocol.CodeOK, 0, makeChild("section", showPool, 6000))
+		scenario.placeChild("section", "placement", 0, 1)
+		scenario.expectCode(protocol.CodeOK, 0, makeAdjustment(scenario.MakeID(0), 3000))
+		scenario.RunFor(placementTimeout)
+		scenario.expectGrantInCut(1, "section", 5500)
+	})
+}
