@@ -10,3 +10,5 @@ the selling site held 2,690 of them beside 9,296 of the section. The previous re
 **Fix.** A descendant's call extends running rounds instead of restarting them.
 
 **Test.** `TestFrequentCallsOfAChildDoNotPostponeTheRoundsOfItsParent` failed before.
+
+A third model reviewed the fix by reading, and ran sales of 200 placed sections without a leader change. It found no bug.

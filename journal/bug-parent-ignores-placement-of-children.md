@@ -45,3 +45,16 @@ against 4.6 s in the previous release. `TestRegistrationOfAChildDoesNotReadEvery
 at each leader that has used the child. `TestParentReturnsToEqualSharesAfterTheDeletionOfItsPlacedChild` failed before.
 
 It also rolled a loaded cluster with placed children from the previous release, back and forward again, with kills and compactions. The audits balanced, and the replays were identical.
+
+## Second review
+
+A third model compared those repairs with the code before this fix, on nine real processes: about 35 sales of 12,000 units in 20 or 200 sections, with 80% of the buyers in the site that was then cut off. Most ran once.
+With no, some or all sections placed, in two or three levels, that site sold within 5% as much, or more: 4,800 units instead of 4,000 in a cut before the first sale. Every audit balanced.
+After that site's recovery and settlement, four parents had their children's shares again. Where half the sections had first sold out in another site, the results varied too much to compare: 804 to 1,134 units, against 896 to 2,002.
+
+Three cases stay open. No repair was attempted.
+
+- **A raise of the parent** is shared equally, so the site had 13,600 of the parent and 19,200 of its children. The import's derived weights had covered that (`TestKnownBugRaiseOfAParentIgnoresItsPlacedChild`). A change of the known limit could start rounds.
+- **A creation's weights** of the parent end when any placed child is deleted or returns to automatic placement, which is new. The site fell from 9,600 units of the parent to 4,000, and sold 4,000 of 4,580
+  (`TestKnownBugDeletionOfAPlacedChildEndsTheCreationWeightsOfItsParent`). Those weights are not stored.
+- **An added site** got 9,600 units of children that were placed there, and none of their older parent, as before this fix. That has no test.

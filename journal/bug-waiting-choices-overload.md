@@ -59,3 +59,5 @@ A second model reviewed the queue by reading, and found no bug. It restored the 
 A second model sent 6,000 choices of 32 rows at the start of a cut, on real processes. None timed out, but their median was 1.4 s instead of 0.6 s, although a named row had local units:
 the budget also delayed the review at the end of the documented 250 ms. That one review of each call is now exempt, and the median is 0.5 s. The burst at 4,500 a second still recovers.
 `TestManyWaitingChoicesTakeFreeUnitsAtTheEndOfTheirWait` failed before.
+
+A third model repeated the burst once, on real processes. In a cut, the median batch took 0.55 s with the review at the end of the wait, and 2.12 s before these fixes.
