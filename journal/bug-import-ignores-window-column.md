@@ -30,3 +30,6 @@ Such a row is now refused for a date with a day and a year in any language, or f
 A model imported 36 files with ordinary extra columns on real nodes. `121a5fa5` accepted all, and the second rule, any five digits or four beside another number, helped to refuse 29: addresses, ids, `World Tour 2027 - Night 1`, a price of `1250.00`.
 With the present rules 8 need the option: 3 have a date in a row without an opening, and 5 an integer beside the limit. The advice to add an empty `opens_at` only led to a second error, so `--ignore-column` now suffices.
 `TestNumbersThatAreNeitherDatesNorShiftedLimitsNeedNoOption` and `TestDateInAnUnknownColumnNeedsOnlyIgnoreColumn` failed before.
+
+A second model ran `--dry-run` on a real cluster with 18 values. The narrower rule ignored `01032099` and `1MAR2099T1000`, which are now refused, with cases in the second test.
+It still ignores rarer forms: `/Date(4076042400000)/`, Unix microseconds, a year of a Japanese era, and an integer serial date after 2036. `TestKnownBugOpeningTimeInARareFormIsIgnored` shows the first.

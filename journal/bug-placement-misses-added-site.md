@@ -11,3 +11,5 @@
 **Cost.** Such a call waits for the bootstrap. After a restart of every other node, it also waits until the added site is reachable.
 
 **Test.** `TestSiteWeightsWaitUntilAnAddedSiteServes`.
+
+**Review of the advice.** The `503` refers to `escrowd cluster status`. On real processes, a model saw that status advise a bootstrap for an uncreated site, and otherwise a mount or a recovery.

@@ -49,5 +49,9 @@ It found that the repair above lost grants. It wrote version 0, and so erased th
 the next growth created that site again, and its grant got `404`. The record now has the version before the addition. That case is then refused, and a growth after a restore still finishes, also if the backup lists an added shard.
 Test: `TestAdditionWithoutARecordKeepsEarlierAdditionsRecorded`.
 
-The cost, from reading only: if that configuration already lists an uncreated addition, and the nodes have `bootstrapped`, they refuse to create it and name the file. The command cannot distinguish it from an unmounted one.
+The cost: if that configuration already lists an uncreated addition, and the nodes have `bootstrapped`, they refuse to create it and name the file. The command cannot distinguish it from an unmounted one.
 Finish the bootstrap before another addition.
+
+**Third review.** On real processes, another model saw the second creation refused, and reproduced that cost. Without the later addition, the same bootstrap succeeded.
+The status's advice, `cluster recover --site` with `--accept-loss`, let the bootstrap finish, and so did deleting `bootstrapped.map_version` everywhere. The deployment guide now has both.
+The refusal stays: the only record that distinguishes the two cases is at the nodes, and the addition is an offline command. Tests: `TestKnownBugAdditionRecordsAnUncreatedSiteAsCreated`, `TestBootstrapCreatesAnUncreatedSiteAfterItsRecordIsDeleted`.

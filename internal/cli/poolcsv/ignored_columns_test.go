@@ -88,6 +88,14 @@ func TestKnownBugOpeningTimeWithoutAYearIsIgnored(t *testing.T) {
 	})
 }
 
+func TestKnownBugOpeningTimeInARareFormIsIgnored(t *testing.T) {
+	knownbug.ExpectFailure(t, "on sale at once", func(t *testing.T) {
+		if _, err := ReadTable(strings.NewReader("name,limit,Termin\na,1,/Date(1803891600000)/"), Options{}); err == nil {
+			t.Error("the pool is on sale at once, expected a rejection")
+		}
+	})
+}
+
 func TestNumbersThatAreNeitherDatesNorShiftedLimitsNeedNoOption(t *testing.T) {
 	contents := []string{
 		"name,limit,surcharge\na,500,12.50\nb,900,",
