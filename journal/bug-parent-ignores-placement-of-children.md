@@ -49,7 +49,7 @@ It also rolled a loaded cluster with placed children from the previous release, 
 ## Second review
 
 A third model compared those repairs with the code before this fix, on nine real processes: about 35 sales of 12,000 units in 20 or 200 sections, with 80% of the buyers in the site that was then cut off. Most ran once.
-With no, some or all sections placed, in two or three levels, that site sold within 5% as much, or more: 4,800 units instead of 4,000 in a cut before the first sale. Every audit balanced.
+With no, some or all sections placed, in two or three levels, that site sold within 6% as much, or more: 4,800 units instead of 4,000 in a cut before the first sale. Every audit balanced.
 After that site's recovery and settlement, four parents had their children's shares again. Where half the sections had first sold out in another site, the results varied too much to compare: 804 to 1,134 units, against 896 to 2,002.
 
 Three cases stay open. No repair was attempted.
