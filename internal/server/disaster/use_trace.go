@@ -1,6 +1,7 @@
 package disaster
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -70,6 +71,14 @@ func (trace *useTrace) findPoolOwner(pools []string) *idUse {
 	return trace.findUse(func(use *idUse) bool { return hasCommonPool(use.pools, pools) })
 }
 
+// findReportedUse is findPoolOwner for the items of a response. They include all pools of a granted cart, so an unproven cart
+// with another pool is the last candidate.
+func (trace *useTrace) findReportedUse(reported []string) *idUse {
+	return cmp.Or(trace.findUse(func(use *idUse) bool {
+		return hasCommonPool(use.pools, reported) && (use.isCertain() || use.request == nil || use.request.IsChoice() || includesPools(reported, use.pools))
+	}), trace.findPoolOwner(reported))
+}
+
 func (trace *useTrace) traceUses() error {
 	trace.addDecisions()
 	trace.addRecord()
@@ -79,7 +88,7 @@ func (trace *useTrace) traceUses() error {
 	}
 	for index := range trace.calls {
 		reported := listPoolNames(trace.calls[index].ListReportedItems())
-		if use := trace.findPoolOwner(reported); use != nil {
+		if use := trace.findReportedUse(reported); use != nil {
 			use.pools, use.proofIndex = addDistinctPools(use.pools, trace.listTakenPools(&trace.calls[index])), min(use.proofIndex, index)
 		}
 	}
