@@ -19,8 +19,13 @@ A second model reviewed the last fix, and found no bug in it by reading, or unde
 
 **A transfer after that report** was still counted nowhere if its push was lost: 3 of 246 further seeds of that test failed, which a model found while it traced [another attempt](bug-parked-report-was-no-reply.md#still-open).
 Either one shortage seemed to last through two transfers, or the estimate equalled one of 15 s earlier, so the shortage seemed that old. A broker now accepts no report that it requested before that site last confirmed units from it.
-All 246 seeds then passed. It was not repeated on real processes, and a transfer between two other sites is covered only by the rule above.
+All 246 seeds then passed. The lost push was not reproduced on real processes, and a transfer between two other sites is covered only by the rule above.
 
 **Cost:** While a broker keeps sending units to another site during a cut, a request beyond the reachable units waits longer for its `503`, at most the call's 3 s. At 160 ms its median went from 0.4 to about 0.9 s. The refusals of an exhausted side took as long as before.
 
 **Test:** `TestLargeRequestIsGrantedIfATransferFollowsTheLastReport`.
+
+**Review.** Another model ran the last fix on nine real processes, with one of three sites cut off, a steady sale in another, and 20 oversized requests a second.
+At 160 ms, 23% and 26% of their refusals took over 2 s, against 4% and 7% before this fix, and under 1% in the last release. The longest took about 3 s. Small requests beside them were all granted, within 1.2 s.
+None got `overloaded`, also at about 430 oversized requests a second, or in a cluster mixed with the last release. At 350 ms, 2 of 888 got `503 timeout`, both in one of three runs on busy CPUs, for an unknown reason.
+On an exhausted side with a release every 200 ms, about a third of one site's calls took over 2 s, with and without the fix.

@@ -35,3 +35,6 @@ so both changes were dropped. That failure was [an older bug](bug-large-request-
 A negative round trip is now ignored (`TestOnlyTheShortestRoundTripDelaysTheDetectionOfACut`).
 
 A second model reviewed the wait for a round trip on real processes. With 80 ms, a cut was reported within 0.95 s, also after the whole site had been paused.
+
+A third model read the rule for negative round trips, and saw its test fail without it. It did not run that case on real processes. Monotonic time starts anew in each process,
+so the response to a query of a very short-lived process can still give a wrong positive round trip.

@@ -7,3 +7,5 @@
 **Fix.** The caller holds the UDP ports of the same numbers until its context ends. They are locks between processes, and an exit frees them.
 
 **Test.** `TestPortsOfStoppedClustersStayReserved` failed before.
+
+**Review.** Another model saw the test fail without the locks, and pass ten times with them. The product opens no other UDP socket. A benchmark keeps its reservation only until its cluster has started.
