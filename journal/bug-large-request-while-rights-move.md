@@ -28,4 +28,4 @@ All 246 seeds then passed. The lost push was not reproduced on real processes, a
 **Review.** Another model ran the last fix on nine real processes, with one of three sites cut off, a steady sale in another, and 20 oversized requests a second.
 At 160 ms, 23% and 26% of their refusals took over 2 s, against 4% and 7% before this fix, and under 1% in the last release. The longest took about 3 s. Small requests beside them were all granted, within 1.2 s.
 None got `overloaded`, also at about 430 oversized requests a second, or in a cluster mixed with the last release. At 350 ms, 2 of 888 got `503 timeout`, both in one of three runs on busy CPUs, for an unknown reason.
-On an exhausted side with a release every 200 ms, about a third of one site's calls took over 2 s, with and without the fix.
+On an exhausted side with a release every 200 ms, 28% and 35% of one site's calls took over 2 s, against 55% before this fix and 43% in the last release.
