@@ -8,6 +8,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/disaster"
+	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
@@ -77,5 +78,24 @@ func TestKnownBugRegionThatIsCutOffHoldsItsOwnCopies(t *testing.T) {
 		scenario, _ := newRegionScenario(t, 0)
 		attempt := scenario.submitOnce(0, makeRemote(makeGrant(scenario.MakeHomedID(0), 1)))
 		scenario.require(attempt.Response.Code.IsRetryable(), "the only copy of %v is in the shard's own region", attempt)
+	})
+}
+
+// A node without a copy responds to a query without checking its space. See journal/bug-copy-on-the-shards-own-machines.md.
+func TestKnownBugCopyLeavesItsRegionForFullDisks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "waits for a holder", func(t *testing.T) {
+		scenario, heal := newRegionScenario(t, 0)
+		for _, node := range scenario.ListSiteNodes(2) {
+			scenario.Kill(node)
+			scenario.nodes[node].fs.SetFaults(disk.Faults{SizeBytes: 1 << 10})
+			scenario.Start(node)
+		}
+		heal()
+		for range 70 {
+			call := scenario.Submit(0, makeRemote(makeGrant(scenario.MakeHomedID(0), 1)), nil)
+			scenario.RunFor(time.Second)
+			scenario.require(call.Response.Code == protocol.CodeOK, "%v waits for a holder", call)
+		}
 	})
 }
