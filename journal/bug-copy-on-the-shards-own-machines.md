@@ -42,4 +42,4 @@ One attempt on real processes did not show the bug. On those, 12 shards began 15
 
 A third model looked for copies that keep moving, on real processes, and found none. A site that has once been near stays so for the leadership and configuration, so delays alone move a copy at most once per site.
 Without a delay, 12 shards began 12 sessions in 2 minutes. With one node left in the distant site, the copies settled within 25 s.
-With all disks of that site nearly full, the leaders try its nodes in turn, because a node without a copy responds to a query without checking its space. Remotely durable writes waited or got `503` for about 20 s with three nodes, and 60 s with eight. That is not fixed.
+With all disks of that site nearly full, the leaders try its nodes in turn, because a node without a copy responds to a query without checking its space. Remotely durable writes waited or got `503` for about 20 s with three nodes, and 60 s with eight. That is not fixed: `TestKnownBugCopyLeavesItsRegionForFullDisks` shows the wait.

@@ -35,6 +35,11 @@ No median is worse than the release's, and the slower worst second did not recur
 - After two reboots a shard also waits for the witnesses of added sites.
 - Holds expire up to 750 ms later after an outage.
 - After `--assume-sold` a raise can stay off sale, and an ambiguous order of lost opens and closes leaves the pool closed.
+- A remotely durable write waits for one more flush at the holder, 1 to 3 ms.
+- A forward step of over 10 s in a wall clock counts as a reboot, so one on all nodes during a cut stops both sides until the heal.
+- A site that is low on disk space refuses new pools in every site.
+- During a cut, the `503` of a request that exceeds the reachable units takes about 0.9 s instead of 0.4 s while transfers flow.
+- `--assume-sold` finalizes a pending upgrade.
 
 ## Formats
 
