@@ -30,7 +30,23 @@ func (s *settlement) listMintedRaises() (raises []RecordedCall, claims []*planne
 		current.requestNextPage(protocol.RecoveryStepListRaises, report)
 		return nil
 	}))
+	if err == nil {
+		err = s.addClaimTombstones(claims)
+	}
 	return raises, claims, err
+}
+
+// addClaimTombstones lets each claim replace an inherited record of its id that a lost deletion has erased.
+func (s *settlement) addClaimTombstones(claims []*plannedImport) error {
+	groups := make([]*callGroup, len(claims))
+	for index, claim := range claims {
+		groups[index] = &callGroup{id: claim.ID, home: claim.shard, isFrozen: true}
+	}
+	err := s.probeIDs(groups)
+	for index, claim := range claims {
+		claim.DeletedPools = s.listMissingTombstones(groups[index])
+	}
+	return err
 }
 
 // matchClaims gives both parts of each raise the claim number under which a repeat of the call finds the mint.
