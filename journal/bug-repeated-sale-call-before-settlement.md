@@ -87,3 +87,5 @@ With a survivor every state was right. Otherwise up to three pools of a run had 
 | The older sites are lost again after the repeat of a lost open. The pool sells | The repeat predates the last recovery, as a survivor's original open does, and the close's line can be a replay. Such a rule would close pools for calls of any age | `TestKnownBugFurtherLossHidesTheRepeatOfALostOpenAtAnAddedSite` |
 
 Both would end if a shard that is created beside frozen ones refused new opens until the settlement. That needs a new record, and was not tried.
+
+A third model read the rule for a listed site, and repeated its case on real processes. The pool stayed closed.

@@ -42,3 +42,5 @@ Cost: one more request for the ids that have an unanswered grant. If restricted 
 
 A second model fuzzed the loss of one of two sites on real processes, after a cut and from a backup, with late retries and restricted tokens. It compared each order with its state before the loss, and repeated each acknowledged call.
 It found the dropped attempt of an earlier use by reading, and the foreign removal with the fuzzer. Both cases, and the replayed `pool_not_found`, pass on real processes now.
+
+A third model checked on real processes that a listed or an unlisted early `pool_not_found` deletes nothing, and that a true one of a grant, an amendment or an open still proves a deletion, also beside a surviving site on `121a5fa5`.

@@ -20,3 +20,8 @@ Cost: a file that lists one release both with and without its pool, beside an un
 ## Test
 
 `TestSettlementDistinguishesTheItemReleasesAfterALostAmendment`.
+
+## Review
+
+A model settled lost item releases on real processes, also with a reused id. The fix holds. It also reproduced the cost: `e5ea840c` accepts that file, which is now refused.
+That stays open: `TestKnownBugSettlementRefusesAReleaseRepeatedWithoutItsPool`.

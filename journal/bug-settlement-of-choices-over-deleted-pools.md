@@ -31,3 +31,5 @@ The first rule also applies outside a settlement. So a second model made choices
 
 Its fuzzer found a true file that was refused: an id was cancelled, and reused for an adjustment after its pool's deletion. Once that pool was deleted too, the adjustment's permanent record was taken for that of a cancelled id,
 so the old cancel was imported. Only a record without pools selects it now: `TestSettlementSkipsTheCancelOfAUseBeforeAnAdjustment`.
+
+A third model read that rule and repeated its case on real processes, where it passes.

@@ -33,3 +33,7 @@ The later, empty release then proved a `sold_out`. With the line the replay is `
 
 A second model checked that on real processes, with the id closed by a confirm, a release or a cancel. With that line's response the replay was `cancelled`. With the line unanswered it was `cancelled` or decided anew, and never `sold_out`.
 So only a file that omits the write has the symptom, and the simulator's file was wrong.
+
+## Review
+
+A model settled unanswered choices on real processes, with a smaller quantity, removals, exchanges, deleted options and reused ids. Each order equalled the lost one.

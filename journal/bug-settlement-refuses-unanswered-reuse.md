@@ -16,3 +16,5 @@ This is from reading the lines, and has not been traced. A refused grant's attem
 ## Test
 
 `TestKnownBugSettlementRefusesUnansweredGrantsOfAReusedID`.
+
+Seeds 740093 and 740198 are refused too, with "decided with other parameters" and "the response has units that no line adds". They have not been traced.

@@ -19,3 +19,7 @@ Cost: such a repeat no longer names a call without a pool whose grant is missing
 ## Test
 
 `TestSettlementIsRepeatableAfterTheCompactionOfItsOwnDeletion`.
+
+## Review
+
+A model read the fix and found no fault. It did not run an interrupted settlement on real processes.
