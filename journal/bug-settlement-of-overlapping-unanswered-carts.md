@@ -19,4 +19,13 @@ Cost: none.
 
 ## Test
 
-`TestResponseSelectsAmongUnansweredCartsWithACommonPool`. Five variants failed on real processes before the fix, and pass with it. The fix has had no independent review.
+`TestResponseSelectsAmongUnansweredCartsWithACommonPool`. Five variants failed on real processes before the fix, and pass with it.
+
+## Review
+
+A second model ran 48 further cases on real processes. The fix repairs one and worsens none. Ten fail with and without it: six are misapplied, and four refused.
+
+## Still open
+
+If the only acknowledged call is a release from the common pool, its response fits both grants. `findUse` takes the first, so `settle` succeeds, and the order can get the other grant's pools. `121a5fa5` refuses that file.
+The line should be named as ambiguous. No fix has been tried. `TestKnownBugSettlementGuessesAmongUnansweredCarts` shows it.

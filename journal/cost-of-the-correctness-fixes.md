@@ -26,6 +26,19 @@ A later comparison, by the same method:
 
 No median is worse than the release's, and the slower worst second did not recur. This workload has no carts, choices, parents or remotely durable writes, whose paths changed most.
 
+A third comparison:
+
+| Measure | `121a5fa5` | `6e419b1e` |
+| --- | --- | --- |
+| Ordinary p50, ms | 2.50, 2.59, 2.58 | 2.69, 2.75, 2.64 |
+| Ordinary p99, ms | 5.28, 5.57, 5.25 | 6.21, 5.50, 5.28 |
+| Worst second's p99, ms | 7.04, 12.8, 6.62 | 11.8, 6.59, 7.42 |
+| Slowest grant, ms | 15.7, 19.3, 24.1 | 206, 243, 23.4 |
+| CPU per response, µs | 659, 657, 649 | 676, 681, 661 |
+
+The median p99 is inside the release's range. The p50 is 4% higher and the CPU time 3%, in every pair to some degree.
+A slowest grant of 200 to 280 ms, always beside as slow a release of a sold-out pool, also occurred in 3 of 5 runs of `e5ea840c` and in 2 of 5 more of `6e419b1e`. Its cause was not looked for.
+
 ## Availability
 
 - After two reboots, a shard waits for every undrained witness and spare. One dead node in another site then stops it until that is started, replaced or drained, or an operator vouches. The release resumed, and could sell units twice.
