@@ -42,4 +42,16 @@ One attempt on real processes did not show the bug. On those, 12 shards began 15
 
 A third model looked for copies that keep moving, on real processes, and found none. A site that has once been near stays so for the leadership and configuration, so delays alone move a copy at most once per site.
 Without a delay, 12 shards began 12 sessions in 2 minutes. With one node left in the distant site, the copies settled within 25 s.
-With all disks of that site nearly full, the leaders try its nodes in turn, because a node without a copy responds to a query without checking its space. Remotely durable writes waited or got `503` for about 20 s with three nodes, and 60 s with eight. That is not fixed: `TestKnownBugCopyLeavesItsRegionForFullDisks` shows the wait.
+
+## A distant site with full disks
+
+**Found by** the third model. With all disks of the distant site nearly full, the leaders left a working holder in their region and tried that site's nodes in turn. Remotely durable writes waited or got `503` for about 20 s with three nodes, and 60 s with eight.
+
+**Cause.** A node without a copy responded to a query without checking its space, and each failed attempt cost a timeout.
+
+**Fix.** An inventory says whether the node's disk is within the reserve, and a leader selects no such node. A copy that stays in its region for that reason is a finding of the status.
+The node uses its last periodic measurement: one per query would wait behind other disk work, and make a near site look distant. Not responding at all would hide the site's distance, and so that finding.
+
+**Cost.** One byte per message. A node of `121a5fa5` reports no lack of space, so it is still tried.
+
+**Test.** `TestCopyStaysInItsRegionOnlyWhileDistantDisksAreFull`, whose first half was an expected failure.

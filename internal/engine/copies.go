@@ -18,6 +18,7 @@ func (engine *Engine) openCopies() (err error) {
 			GetReplicaReserve: engine.replicas.GetSpaceReserve,
 		},
 		Cluster: config.Cluster, Node: config.Node, Logger: config.Logger, ChunkBytes: config.Tuning.ChunkBytes,
+		GetMeasuredSpace: engine.replicas.GetMeasuredSpace,
 		Send: func(to topology.NodeID, message protocol.CopyMessage) {
 			packet := engine.packets.getPacket(to)
 			packet.CopyMessages = append(packet.CopyMessages, message)

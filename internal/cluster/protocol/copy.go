@@ -89,9 +89,9 @@ type CopyMessageKind uint8
 const (
 	CopyQuery     CopyMessageKind = 1 // To any node.
 	CopyDiscard   CopyMessageKind = 2 // To a former holder: Copies.
-	CopyInventory CopyMessageKind = 3 // The response to both: Copies. Without a Session, it asks for a query.
+	CopyInventory CopyMessageKind = 3 // The response to both: Copies and LacksSpace. Without a Session, it asks for a query.
 	CopyAppend    CopyMessageKind = 4 // To the holder: Attempt, Update, and the log's end at the session's start as Position.
-	CopyAck       CopyMessageKind = 5 // Its response: Attempt, one of Copies, the received end as Position, and the last four.
+	CopyAck       CopyMessageKind = 5 // Its response: Attempt, one of Copies, the received end as Position, and IsRejected to CompactedGeneration.
 	CopyRecord    CopyMessageKind = 6 // From the holder to a node of its site.
 	CopyRecordAck CopyMessageKind = 7
 )
@@ -111,6 +111,9 @@ type CopyMessage struct {
 	IsRejected, IsMismatch bool
 	IsCompacting           bool
 	CompactedGeneration    uint64
+
+	// LacksSpace says that the node's disk is within the reserve, so a session with it would fail.
+	LacksSpace bool
 }
 
 // CopyStatus is a leader's view of its shard's off-site copy.
@@ -126,6 +129,8 @@ type CopyStatus struct {
 	RecordedSession CopySession
 	// IsIncomplete is set unless that is the current one.
 	IsIncomplete bool
+	// LacksDistantSpace is set if Holder is in the shard's region, and a node outside it has reported a lack of space.
+	LacksDistantSpace bool
 }
 
 // CopyReport is what a node has on its disk of the copies of other sites' shards.

@@ -72,8 +72,8 @@ func (z CopyID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -109,6 +109,7 @@ func (z *CopyMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsMismatch)
 	o = msgp.AppendBool(o, z.IsCompacting)
 	o = msgp.AppendUint64(o, z.CompactedGeneration)
+	o = msgp.AppendBool(o, z.LacksSpace)
 	return
 }
 
@@ -323,6 +324,14 @@ func (z *CopyMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LacksSpace, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksSpace")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -347,7 +356,7 @@ func (z *CopyMessage) Msgsize() (s int) {
 	for za0001 := range z.Copies {
 		s += z.Copies[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -543,8 +552,8 @@ func (z CopySession) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBool(o, z.HasHolder)
 	o = msgp.AppendUint32(o, uint32(z.Holder))
 	o = msgp.AppendDuration(o, z.Lag)
@@ -558,6 +567,7 @@ func (z *CopyStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.RecordedSession.Term)
 	o = msgp.AppendUint64(o, z.RecordedSession.Sequence)
 	o = msgp.AppendBool(o, z.IsIncomplete)
+	o = msgp.AppendBool(o, z.LacksDistantSpace)
 	return
 }
 
@@ -677,6 +687,14 @@ func (z *CopyStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LacksDistantSpace, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksDistantSpace")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -691,7 +709,7 @@ func (z *CopyStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyStatus) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint32Size + msgp.DurationSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.DivergedHolders) * (msgp.Uint32Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.Uint32Size + msgp.DurationSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.DivergedHolders) * (msgp.Uint32Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

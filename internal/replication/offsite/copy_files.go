@@ -103,10 +103,17 @@ func removeFiles(fs disk.FS, id protocol.CopyID) error {
 
 func checkSpace(fs disk.FS, replicaReserveBytes uint64) error {
 	sizeBytes, availableBytes, err := fs.MeasureSpace()
-	if reserveBytes := replicaReserveBytes + min(sizeBytes/spaceReserveDivisor, maxSpaceReserve); err == nil && availableBytes < reserveBytes {
+	if err != nil {
+		return err
+	}
+	return checkReserve(sizeBytes, availableBytes, replicaReserveBytes)
+}
+
+func checkReserve(sizeBytes, availableBytes, replicaReserveBytes uint64) error {
+	if reserveBytes := replicaReserveBytes + min(sizeBytes/spaceReserveDivisor, maxSpaceReserve); availableBytes < reserveBytes {
 		return fmt.Errorf("availableBytes=%d is below reserveBytes=%d: %w", availableBytes, reserveBytes, syscall.ENOSPC)
 	}
-	return err
+	return nil
 }
 
 func appendSized(buffer, data []byte) []byte {

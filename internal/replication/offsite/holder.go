@@ -35,6 +35,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// ChunkBytes, unless it is 0, lowers the size of an update for which no write waits.
 	ChunkBytes int
+	// GetMeasuredSpace returns a recent result of FS.MeasureSpace without I/O, which would lengthen the round trip of a query.
+	GetMeasuredSpace func() (sizeBytes, availableBytes uint64)
 	// Send may lose, duplicate or reorder messages.
 	Send func(to topology.NodeID, message protocol.CopyMessage)
 }

@@ -146,7 +146,17 @@ func (h *Holder) requestRecord(held *heldCopy) (isRecorded bool) {
 func (h *Holder) sendInventory(to topology.NodeID, request protocol.CopyMessage) {
 	copies, _ := h.ListCopies()
 	copies = slices.DeleteFunc(copies, func(stored protocol.StoredCopy) bool { return stored.ID.Shard != request.ID.Shard })
-	h.config.Send(to, protocol.CopyMessage{Kind: protocol.CopyInventory, ID: request.ID, Session: request.Session, Copies: copies})
+	h.config.Send(to, protocol.CopyMessage{
+		Kind: protocol.CopyInventory, ID: request.ID, Session: request.Session, Copies: copies, LacksSpace: h.lacksSpaceForCopy(request.ID),
+	})
+}
+
+func (h *Holder) lacksSpaceForCopy(id protocol.CopyID) bool {
+	if held := h.findCopy(id); held != nil && held.isDamaged { // A session begins by removing it, which frees space.
+		return false
+	}
+	sizeBytes, availableBytes := h.config.GetMeasuredSpace()
+	return checkReserve(sizeBytes, availableBytes, h.config.getReplicaReserve()) != nil
 }
 
 // discardCopies removes a copy only if it is exactly as the leader has verified it, and no later session uses it.

@@ -50,6 +50,8 @@ type peer struct {
 	node topology.NodeID
 	// mayHaveCopy is set until the node is known to have no copy that the current one will replace.
 	mayHaveCopy bool
+	// lacksSpace is that of the node's last inventory.
+	lacksSpace bool
 	// unusableEnd, unless nil, is the end of a copy that a session could not continue.
 	unusableEnd *protocol.LogPosition
 	// mismatchCount counts the rounds in a row in which the node's copy was no prefix of the log.
@@ -172,7 +174,7 @@ func (s *Sender) receiveInventory(sender *peer, copies []protocol.StoredCopy) {
 	}
 	s.discardReplacedCopies(sender, copies)
 	switch current := s.session; {
-	case !s.checkPrefix(sender, end), !s.mayHoldCopy(sender.node):
+	case !s.checkPrefix(sender, end), !s.mayHoldCopy(sender.node), sender.lacksSpace:
 	case current != nil && s.isNear(current.holder) && s.isDistant(sender.node):
 		s.beginSession(sender.node, end)
 	case current != nil && s.isDistant(current.holder) && s.isNear(sender.node):

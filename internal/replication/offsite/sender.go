@@ -103,6 +103,9 @@ func (s *Sender) GetStatus() *protocol.CopyStatus {
 		status.HasHolder, status.Holder = true, s.session.holder
 	}
 	for _, known := range s.peers {
+		if known.lacksSpace && status.HasHolder && s.isNear(status.Holder) && s.isDistant(known.node) {
+			status.LacksDistantSpace = true
+		}
 		if known.mismatchCount >= divergedMismatchCount {
 			status.DivergedHolders = append(status.DivergedHolders, known.node)
 		}
@@ -237,6 +240,7 @@ func (s *Sender) Receive(now time.Duration, from topology.NodeID, message protoc
 	case message.ID != s.id || message.Session.Term != s.sessionID.Term:
 	case message.Kind == protocol.CopyInventory:
 		s.recordQueryResponse(from)
+		s.getPeer(from).lacksSpace = message.LacksSpace
 		s.receiveInventory(s.getPeer(from), message.Copies)
 	case s.session != nil && from == s.session.holder && message.Session == s.sessionID && len(message.Copies) == 1:
 		s.receiveAck(message, message.Copies[0])

@@ -51,7 +51,7 @@ type spaceBudget struct {
 	// pendingBytes is their expected final size.
 	pendingBytes int64
 
-	availableBytes int64
+	sizeBytes, availableBytes int64
 	// headroomBytes is what can be written before level rises above protocol.SpaceSufficient.
 	headroomBytes int64
 	level         protocol.SpaceLevel
@@ -211,7 +211,7 @@ func (m *ReplicaManager) updateSpaceBudget(sizeBytes, availableBytes int64) {
 	} else if level < m.space.level && level == protocol.SpaceSufficient {
 		m.config.Logger.Info("disk space is sufficient again", "available_bytes", availableBytes)
 	}
-	m.space.availableBytes, m.space.headroomBytes, m.space.level = availableBytes, availableBytes-rowReserve, level
+	m.space.sizeBytes, m.space.availableBytes, m.space.headroomBytes, m.space.level = sizeBytes, availableBytes, availableBytes-rowReserve, level
 	m.log.wal.LimitAllocation(availableBytes / allocationDivisor)
 	m.log.wal.SetLowSpace(m.space.headroomBytes < spareSegmentFactor*checkpointBytes)
 }
@@ -219,6 +219,11 @@ func (m *ReplicaManager) updateSpaceBudget(sizeBytes, availableBytes int64) {
 // GetSpaceReserve returns the free bytes below which the node's level exceeds protocol.SpaceSufficient, or 0 without a budget.
 func (m *ReplicaManager) GetSpaceReserve() int64 {
 	return m.space.availableBytes - m.space.headroomBytes
+}
+
+// GetMeasuredSpace returns the last measurement of the disk. Without a budget, the size is 0 and the space is unlimited.
+func (m *ReplicaManager) GetMeasuredSpace() (sizeBytes, availableBytes uint64) {
+	return uint64(m.space.sizeBytes), uint64(m.space.availableBytes)
 }
 
 // getCheckpointMargin returns the space that a checkpoint must leave to the WAL. A small one needs little, so that it can

@@ -50,6 +50,11 @@ func (survey *survey) describeCopy(id topology.ShardID) (*api.CopyStatus, api.Fi
 			Shards: shards, Problem: unprotectedPrefix + status.Problem,
 			Action: "Stop, empty and remove no node of the other sites until it is repaired. If it lasts, check their links and disks.", Runbook: "lagging-copy",
 		}
+	case reported.LacksDistantSpace:
+		return status, api.Finding{
+			Shards: shards, Problem: unprotectedPrefix + "the off-site copy is in the shard's own region, because a distant site lacks disk space",
+			Action: "Grow the disks of the distant sites. The copy then moves within a minute.", Runbook: "full-disk",
+		}
 	}
 	return status, api.Finding{}
 }

@@ -2,9 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/disaster"
@@ -81,21 +84,29 @@ func TestKnownBugRegionThatIsCutOffHoldsItsOwnCopies(t *testing.T) {
 	})
 }
 
-// A node without a copy responds to a query without checking its space. See journal/bug-copy-on-the-shards-own-machines.md.
-func TestKnownBugCopyLeavesItsRegionForFullDisks(t *testing.T) {
+func TestCopyStaysInItsRegionOnlyWhileDistantDisksAreFull(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "waits for a holder", func(t *testing.T) {
-		scenario, heal := newRegionScenario(t, 0)
-		for _, node := range scenario.ListSiteNodes(2) {
-			scenario.Kill(node)
-			scenario.nodes[node].fs.SetFaults(disk.Faults{SizeBytes: 1 << 10})
-			scenario.Start(node)
-		}
-		heal()
-		for range 70 {
-			call := scenario.Submit(0, makeRemote(makeGrant(scenario.MakeHomedID(0), 1)), nil)
-			scenario.RunFor(time.Second)
-			scenario.require(call.Response.Code == protocol.CodeOK, "%v waits for a holder", call)
-		}
-	})
+	scenario, heal := newRegionScenario(t, 0)
+	for _, node := range scenario.ListSiteNodes(2) {
+		scenario.Kill(node)
+		scenario.nodes[node].fs.SetFaults(disk.Faults{SizeBytes: 1 << 10})
+		scenario.Start(node)
+	}
+	heal()
+	for range 70 {
+		call := scenario.Submit(0, makeRemote(makeGrant(scenario.MakeHomedID(0), 1)), nil)
+		scenario.RunFor(time.Second)
+		scenario.require(call.Response.Code == protocol.CodeOK, "%v waits for a holder", call)
+	}
+	findings := scenario.getClusterStatus().Findings
+	isReported := slices.ContainsFunc(findings, func(finding api.Finding) bool { return strings.Contains(finding.Problem, "own region") })
+	scenario.require(isReported, "findings=%+v, expected a copy in the shard's own region", findings)
+
+	for _, node := range scenario.ListSiteNodes(2) {
+		scenario.nodes[node].fs.SetFaults(disk.Faults{SizeBytes: 1 << 40})
+	}
+	scenario.RunFor(70 * time.Second)
+	scenario.waitForHealthyStatus()
+	holder := scenario.getHolder(0)
+	scenario.require(holder.GetSiteIndex() == 2, "holder=%v is in the shard's own region", holder)
 }
