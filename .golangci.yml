@@ -136,6 +136,7 @@ linters:
     forbidigo:
       forbid:
         - { pattern: '^rapid\.(Make)?Check$', msg: "use propertytest.Check, which has a fixed seed" }
+        - { pattern: '^synctest\.Test$', msg: "use fakeclock.RunTest, which does not crash the race detector" }
     nolintlint:
       require-explanation: true
       require-specific: true

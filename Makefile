@@ -40,7 +40,7 @@ promise-check: build
 
 # The packages that have goroutines.
 test-race:
-	$(LONG_TEST) -race ./client/... $(addprefix ./internal/,server/... storage/disk cluster/credentials tools/devcluster tools/loadgen)
+	$(LONG_TEST) -race ./client/... $(addprefix ./internal/,server/... storage/disk testing/fakeclock cluster/credentials tools/devcluster tools/loadgen)
 
 # Needs Node.js, and chromium on PATH or in $CHROMIUM.
 test-browser: build node_modules

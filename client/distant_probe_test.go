@@ -11,13 +11,14 @@ import (
 	"net/http/httptrace"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 func TestProbeTimesOutEachRoundTripOfANewConnection(t *testing.T) {
 	for roundTrip, expectsTimeout := range map[time.Duration]bool{minProbeTimeout * 4 / 5: false, minProbeTimeout * 6 / 5: true} {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			client := newClient(Config{}, nil)
 			defer client.Close()
 			client.connections.current.Load().probes.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
@@ -50,7 +51,7 @@ func TestHandshakeWithAPausedNodeDoesNotDisableProbes(t *testing.T) {
 }
 
 func checkProbeAfterHandshake(t *testing.T, handshakeDuration, callTimeout time.Duration, expected error) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		client := newClient(Config{}, nil)
 		defer client.Close()
 		transports := client.connections.current.Load()

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
@@ -129,7 +130,7 @@ func TestForwarderIsABalancerOfTheOwnSiteWhileThatIsUsable(t *testing.T) {
 
 func TestStripedWaitEndsOnlyWithItsOwnContext(t *testing.T) {
 	for _, isReplaced := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			var cache contextStripes
 			ctx, cancel := context.WithCancel(t.Context())
 			results := make(chan bool, 2)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 // backlog runs calls through Client.retry against a shard that is 80 ms away, in virtual time.
@@ -54,7 +56,7 @@ func (backlog *backlog) startCalls(ctx context.Context, callCount int, canSuccee
 }
 
 func TestWaitingCallsAreNotWokenAndDrainAfterHeal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const callCount = 5000
 		backlog := newBacklog(t)
 		backlog.startCalls(t.Context(), callCount, true)
@@ -72,7 +74,7 @@ func TestWaitingCallsAreNotWokenAndDrainAfterHeal(t *testing.T) {
 }
 
 func TestFailingAndExpiredCallsBlockNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		backlog := newBacklog(t)
 		backlog.startCalls(t.Context(), 10, true)
 		backlog.startCalls(t.Context(), 20, false)
@@ -119,7 +121,7 @@ func TestOnlyASustainedOverloadShedsCalls(t *testing.T) {
 		"outage":               {1500 * time.Millisecond, 2 * time.Second, time.Minute, false},
 		"backlog of an outage": {5 * time.Second, 8 * time.Second, 3 * time.Second, false},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			const callCount = 3000
 			client, queue := newBacklog(t).client, newRetryQueue(8)
 			var shedCount atomic.Int64

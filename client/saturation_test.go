@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
@@ -65,7 +66,7 @@ func (model *processModel) runCalls(callCount int, duration, timeout, latency ti
 
 func TestKnownBugSaturatedProcessDecidesFewCalls(t *testing.T) {
 	knownbug.ExpectFailure(t, "expected at least 35000", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			model := startProcessModel(t, 5*time.Millisecond)
 			// Three times the capacity. Starting these calls leaves the CPU for 38,900 attempts.
 			model.runCalls(150_000, 5*time.Second, 250*time.Millisecond, time.Millisecond)
@@ -82,7 +83,7 @@ func TestKnownBugSaturatedProcessDecidesFewCalls(t *testing.T) {
 
 func TestKnownBugProcessThatCannotStartItsCallsDecidesNone(t *testing.T) {
 	knownbug.ExpectFailure(t, "expected a tenth of the capacity", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			model := startProcessModel(t, 5*time.Millisecond)
 			if model.runCalls(330_000, 3*time.Second, 100*time.Millisecond, time.Millisecond); model.decidedCount.Load() < 3000 {
 				t.Errorf("decidedCount=%d in 3 s, expected a tenth of the capacity", model.decidedCount.Load())

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 func TestRampStopsOnceCallsQueue(t *testing.T) {
@@ -28,7 +28,7 @@ func TestRampStopsOnceCallsQueue(t *testing.T) {
 func TestEveryPoolIsCalledOnceWhateverAddedClientsDo(t *testing.T) {
 	errRefused := errors.New("refused")
 	for _, addedErr := range []error{nil, errRefused} {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			successCounts, startedAt := make([]atomic.Int32, 20_000), time.Now()
 			caller := &poolCaller{timeout: time.Minute, callCount: len(successCounts)}
 			caller.connect = func(context.Context) (*client.Client, func(), error) { return &client.Client{}, func() {}, nil }

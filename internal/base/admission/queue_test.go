@@ -2,11 +2,12 @@ package admission
 
 import (
 	"math"
-	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 const roundDuration = 10 * time.Millisecond
@@ -19,8 +20,7 @@ type model struct {
 }
 
 func runModel(t *testing.T, test func(*testing.T, *model)) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		model := &model{}
 		model.orderRoom.Store(math.MaxInt)
 		model.Queue = NewQueue(func(class Class) int {

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 func TestFileIsNotReloadedWhileItIsBeingWritten(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), FileName)
 		var loaded []string
 		go WatchFiles(t.Context(), []string{path}, func() error {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -242,7 +243,7 @@ func TestTokenFileErrorsOmitSecrets(t *testing.T) {
 
 // As after a chown, the cause of the rejection ends without a change of the file's size, mode or modification time.
 func TestRejectedCertificateIsLoadedOnceItIsValid(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		file, stores := openSecuredNodes(t)
 		store := stores[0]
 		authority, err := LoadAuthority(file.ResolvePath(DefaultAuthorityPath))

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -19,6 +18,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 func TestOnlyReversibleFaultsReachSupervisor(t *testing.T) {
@@ -142,7 +142,7 @@ func TestWaitsAreWeightedByRate(t *testing.T) {
 }
 
 func TestIdlePoolsFollowBusyOnesInTheOrderOfTheirPeaks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		var ranking poolRanking
 		expectNames := func(expected ...string) {
 			t.Helper()
@@ -160,7 +160,7 @@ func TestIdlePoolsFollowBusyOnesInTheOrderOfTheirPeaks(t *testing.T) {
 }
 
 func TestSoldOutPoolRanksBeforeIdleOnesAfterASiteReturns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		soldOut := poolview.PoolStatus{Name: "sold-out", Limit: 10, Allocated: 10, Complete: true}
 		var page poolview.PoolPage
 		sorter := catalogSorter{listPools: func(poolview.PoolFilter) poolview.PoolPage { return page }}
@@ -214,7 +214,7 @@ func TestExactMatchPrecedesBusierPools(t *testing.T) {
 }
 
 func TestViewersShareOneListOfTheTable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		listCount := 0
 		sorter := catalogSorter{listPools: func(poolview.PoolFilter) poolview.PoolPage {
 			listCount++

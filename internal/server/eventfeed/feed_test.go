@@ -6,12 +6,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/escrowd/escrowd/api"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 // fakeShard has one record at each position, which is an event or a refusal.
@@ -74,7 +74,7 @@ func (shard *fakeShard) readPage(query *protocol.Query) protocol.Response {
 }
 
 func runWithSite(t *testing.T, shardCount int, run func(*testing.T, *fakeSite, *Feed)) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		site := &fakeSite{shards: make([]fakeShard, shardCount)}
 		defer time.Sleep(time.Minute) // Lets late reads end.
 		run(t, site, New(site, 0))

@@ -2,12 +2,12 @@ package eventfeed
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 func TestPageCoversTheReportedMap(t *testing.T) {
@@ -18,7 +18,7 @@ func TestPageCoversTheReportedMap(t *testing.T) {
 		expectedCount                      int
 		isComplete                         bool
 	}{{2, 1, 3, true}, {2, 2, 4, true}, {1, 2, 3, false}} {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			defer time.Sleep(time.Minute)
 			backend := &apitest.Backend{Cluster: cluster.LimitToMapVersion(test.configuredVersion), Respond: func(request protocol.Request) protocol.Response {
 				response := (&fakeShard{isEvent: []bool{true}}).readPage(request.Query)

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 const oldRaiseCount = 24
@@ -40,7 +40,7 @@ func (site upgradedSite) Submit(requests []protocol.Request, responses []protoco
 
 func TestSlowConsumerPassesRaisesOfEarlierFormats(t *testing.T) {
 	for roundTrip, pollCount := range map[time.Duration]int{80 * time.Millisecond: 1, 700 * time.Millisecond: 2} {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			feed := New(upgradedSite{&fakeSite{shards: make([]fakeShard, 1)}, roundTrip}, 0)
 			var page Page
 			for range pollCount {

@@ -15,13 +15,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/rawio"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
@@ -129,7 +129,7 @@ func TestAcceptRateFollowsTheLoad(t *testing.T) {
 		isOverloaded  bool
 		expectedCount int
 	}{{10 * time.Millisecond, false, 3200}, {10 * time.Millisecond, true, 100}, {500 * time.Millisecond, true, 52}} {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			listener := newTestListener(&floodedListener{}, newTestPacer(), func() { time.Sleep(test.passDuration) })
 			listener.policy, listener.isOverloaded = plaintextPolicy, func() bool { return test.isOverloaded }
 			if elapsed := measureAccepts(t, listener, test.expectedCount); elapsed != time.Second {
@@ -140,7 +140,7 @@ func TestAcceptRateFollowsTheLoad(t *testing.T) {
 }
 
 func TestBacklogIsShortOnlyWhileTheQueueIsStanding(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		listener, source := newFloodedListener(newTestPacer(), time.Millisecond)
 		var backlogs []int
 		listener.policy.burstBacklog, listener.setBacklog = 4096, func(count int) error { backlogs = append(backlogs, count); return nil }
@@ -153,7 +153,7 @@ func TestBacklogIsShortOnlyWhileTheQueueIsStanding(t *testing.T) {
 }
 
 func TestStandingQueueIsKeptShort(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		pacer := newTestPacer()
 		perSecondCount := emulatedHandshakeRate
 		listener, source := newFloodedListener(pacer, time.Second/time.Duration(4*perSecondCount))
@@ -175,7 +175,7 @@ func TestStandingQueueIsKeptShort(t *testing.T) {
 // A request's class is unknown before its handshake, so a confirm is among them. See journal/admission-queue.md.
 func TestKnownBugConnectionsBeyondTheHandshakeRateGetNoResponse(t *testing.T) {
 	knownbug.ExpectFailure(t, "without a response", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			listener, source := newFloodedListener(newTestPacer(), time.Second/(4*emulatedHandshakeRate))
 			if measureAccepts(t, listener, 2*emulatedHandshakeRate); source.closedCount > 0 {
 				t.Errorf("the listener closed closedCount=%d connections without a response", source.closedCount)
@@ -185,7 +185,7 @@ func TestKnownBugConnectionsBeyondTheHandshakeRateGetNoResponse(t *testing.T) {
 }
 
 func TestStallOfAnIdleListenerClosesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		listener, source := newFloodedListener(newTestPacer(), time.Minute)
 		for _, stall := range []time.Duration{0, 2 * maxQueueWait, 2 * maxQueueWait, 20 * time.Second} {
 			time.Sleep(time.Until(source.lastArrival.Add(source.interval + stall)))
@@ -197,7 +197,7 @@ func TestStallOfAnIdleListenerClosesNothing(t *testing.T) {
 }
 
 func TestOnlyManyStaleRequestsShedTheirAddress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		pacer := newTestPacer()
 		listener, source := newFloodedListener(pacer, time.Millisecond)
 		for range pacer.staleRequests.Burst() {
@@ -219,7 +219,7 @@ func TestOnlyManyStaleRequestsShedTheirAddress(t *testing.T) {
 // Behind TCP passthrough, all callers and the health checks have the balancer's address.
 func TestKnownBugStaleRequestsShedOtherCallersOfTheirAddress(t *testing.T) {
 	knownbug.ExpectFailure(t, "of a caller without stale requests", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			pacer := newTestPacer()
 			listener, _ := newFloodedListener(pacer, sheddingPeriod/10)
 			for range 2 * pacer.staleRequests.Burst() {
@@ -235,7 +235,7 @@ func TestKnownBugStaleRequestsShedOtherCallersOfTheirAddress(t *testing.T) {
 
 func TestAddressIsShedOnlyWhileConnectionsWait(t *testing.T) {
 	for interval, shouldShed := range map[time.Duration]bool{time.Millisecond: true, 100 * time.Millisecond: false} {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			pacer := newConnectionPacer()
 			listener, _ := newFloodedListener(pacer, interval)
 			measureAccepts(t, listener, 50)

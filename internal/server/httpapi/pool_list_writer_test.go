@@ -6,13 +6,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/poolview"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 func TestEntityTagChangesWithTheFigures(t *testing.T) {
@@ -73,7 +73,7 @@ func TestUnreadListsAreBounded(t *testing.T) {
 }
 
 func TestCallersShareOnlyABodyThatIsRecentEnough(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		table := poolview.NewFollower(func(protocol.ChangePosition) *protocol.ChangePage {
 			return &protocol.ChangePage{Next: protocol.ChangePosition{Epoch: 1}, Sites: []protocol.SiteCoverage{{AgeMillis: 500, IsComplete: true}}}
 		})
@@ -90,7 +90,7 @@ func TestCallersShareOnlyABodyThatIsRecentEnough(t *testing.T) {
 }
 
 func TestEqualListsShareMemoryAtAnyInterval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		var allocated atomic.Int64
 		table := poolview.NewFollower(func(since protocol.ChangePosition) *protocol.ChangePage {
 			page := &protocol.ChangePage{Next: protocol.ChangePosition{Epoch: 1, Version: since.Version + 1}, Sites: []protocol.SiteCoverage{{IsComplete: true}}}

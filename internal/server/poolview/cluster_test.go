@@ -7,12 +7,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 const (
@@ -49,7 +49,7 @@ type testCluster struct {
 
 // runOnCluster runs test against five sites, and then checks that the tables stop sending requests.
 func runOnCluster(t *testing.T, shardsPerSite int, test func(*testing.T, *testCluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		cluster := &testCluster{
 			layout:       apitest.NewCluster(shardsPerSite, "a", "b", "c", "d", "e"),
 			counters:     map[topology.ShardID]map[string]protocol.PoolCounters{},

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 // The long names make a pass take several pages, between which the source changes. Each reading has the age of its page.
@@ -52,7 +52,7 @@ func TestCopyHasEveryChangeFromBeforeItsReading(t *testing.T) {
 }
 
 func TestMalformedPageRestartsTheSnapshot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		fetchCatalog, snapshotCount := makeCatalogSource(1, "show", nil), 0
 		table := NewFollower(func(since protocol.ChangePosition) *protocol.ChangePage {
 			page := fetchCatalog(since)

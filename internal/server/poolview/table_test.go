@@ -8,11 +8,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
@@ -213,7 +213,7 @@ func makeCatalogSource(poolCount int, namePrefix string, details *protocol.PoolD
 }
 
 func TestTableTakesUnder300BytesPerPool(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const poolCount = 50_000
 		getHeapBytes := func() int {
 			var stats runtime.MemStats
@@ -234,7 +234,7 @@ func TestTableTakesUnder300BytesPerPool(t *testing.T) {
 }
 
 func TestPagesOfClosedPoolsAreBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		details := &protocol.PoolDetails{Sale: protocol.SaleStatus{LastCall: &protocol.SaleCall{ID: strings.Repeat("a", 255)}}}
 		page := NewFollower(makeCatalogSource(8000, "a", details)).ReadChanges(protocol.ChangePosition{})
 		if encoded, _ := page.MarshalMsg(nil); len(encoded) > 2*maxPageBytes || page.RowCount == 0 {
@@ -245,7 +245,7 @@ func TestPagesOfClosedPoolsAreBounded(t *testing.T) {
 }
 
 func TestSnapshotComesInBoundedPages(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const poolCount = 12_000
 		original := NewFollower(makeCatalogSource(poolCount, strings.Repeat("a", 240), nil))
 		follower := NewFollower(func(since protocol.ChangePosition) *protocol.ChangePage {

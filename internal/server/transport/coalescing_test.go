@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 func TestOnlyABusyMachineCoalescesFramesToOtherSites(t *testing.T) {
 	const frameCount, gap, roundTrip = 100, time.Millisecond, 80 * time.Millisecond
 	for _, isIdle := range []bool{true, false} {
-		runOnFakeClock(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			network := newTestNetwork(t, networkOptions{siteCount: 2, nodesPerSite: 1, roundTrip: roundTrip, isInMemory: true})
 			var mutex sync.Mutex
 			var arrivalTimes []time.Time

@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 const (
@@ -45,7 +46,7 @@ func (network *testNetwork) requireDirectPath(from, to topology.NodeID) {
 }
 
 func TestRoundTripIsEmulatedAndMeasured(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newWideAreaNetwork(t, 2).startAllNodes()
 		for _, roundTrip := range []time.Duration{testRoundTrip, 20 * time.Millisecond, 600 * time.Millisecond} {
 			network.links.SetRoundTrip(0, 1, roundTrip)
@@ -74,7 +75,7 @@ func TestFailedLinkIsRelayedUntilItHeals(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOnFakeClock(t, func(t *testing.T) {
+			fakeclock.RunTest(t, func(t *testing.T) {
 				network := newWideAreaNetwork(t, 5).startAllNodes()
 				network.requireResponse(localNode, remoteNode, testTimeout)
 				cutLinks(network)
@@ -100,7 +101,7 @@ func TestFailedLinkIsRelayedUntilItHeals(t *testing.T) {
 
 // The peer's frames arrive directly until it closes the connection, and only later does it count as silent.
 func TestOneWayCutIsReportedAsRelayedThroughout(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newWideAreaNetwork(t, 3).startAllNodes()
 		network.requireDirectPath(localNode, remoteNode)
 		network.links.SetCut(0, 1, true)
@@ -117,7 +118,7 @@ func TestOneWayCutIsReportedAsRelayedThroughout(t *testing.T) {
 }
 
 func TestFailedRelayIsReplaced(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newWideAreaNetwork(t, 3).startAllNodes()
 		network.cutLink(0, 1)
 		network.requireResponse(localNode, remoteNode, healLimit)
@@ -127,7 +128,7 @@ func TestFailedRelayIsReplaced(t *testing.T) {
 }
 
 func TestFlappingLinkKeepsDelivering(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newWideAreaNetwork(t, 3).startAllNodes()
 		var slowest time.Duration
 		for _, periodMillis := range []time.Duration{100, 300, 700, 200, 1100, 400} {
@@ -146,7 +147,7 @@ func TestFlappingLinkKeepsDelivering(t *testing.T) {
 
 func TestHealDeliversFreshTrafficWithoutTheBacklog(t *testing.T) {
 	for name, receiver := range map[string]topology.NodeID{"between sites": remoteNode, "inside a site": localNode + 1} {
-		t.Run(name, func(t *testing.T) { runOnFakeClock(t, func(t *testing.T) { checkTrafficAfterHeal(t, receiver) }) })
+		t.Run(name, func(t *testing.T) { fakeclock.RunTest(t, func(t *testing.T) { checkTrafficAfterHeal(t, receiver) }) })
 	}
 }
 
@@ -184,7 +185,7 @@ func checkTrafficAfterHeal(t *testing.T, receiver topology.NodeID) {
 }
 
 func TestFailedPeersCauseNoStorm(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newWideAreaNetwork(t, 4)
 		pausedNode, deadNode := remoteNode+1, remoteNode+2
 		network.requireNoError(network.listeners[deadNode].Close())
@@ -215,7 +216,7 @@ func TestFailedPeersCauseNoStorm(t *testing.T) {
 }
 
 func TestCutOffNodeLimitsItsDialRate(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const peerCount = 50
 		network := newTestNetwork(t, networkOptions{siteCount: 2, nodesPerSite: peerCount, roundTrip: testRoundTrip, isInMemory: true})
 		network.cutLink(0, 1)

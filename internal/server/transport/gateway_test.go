@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 const largeSiteSize = 16
@@ -39,7 +40,7 @@ func (network *testNetwork) countConnections(from topology.NodeID, siteIndex int
 }
 
 func TestHealNeedsFewConnections(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newLargeNetwork(t, 2).startAllNodes()
 		requireAllResponses := func(stage string) {
 			responseCount := network.requestFromSite(localNode, healLimit)
@@ -60,7 +61,7 @@ func TestHealNeedsFewConnections(t *testing.T) {
 }
 
 func TestUnresponsiveGatewayIsBypassed(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newLargeNetwork(t, 2).startAllNodes()
 		destination := remoteNode + largeSiteSize/2
 		network.requireResponse(localNode, destination, testTimeout)
@@ -75,7 +76,7 @@ func TestUnresponsiveGatewayIsBypassed(t *testing.T) {
 }
 
 func TestSlowGatewayIsAvoided(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newLargeNetwork(t, 2)
 		network.startNode(remoteNode, withReceive(func(topology.NodeID, []byte) { time.Sleep(2 * slowAllowance) }))
 		network.startAllNodes()
@@ -95,7 +96,7 @@ func TestSlowGatewayIsAvoided(t *testing.T) {
 }
 
 func TestGatewayThatDoesNotDeliverIsBypassed(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newLargeNetwork(t, 2).startAllNodes()
 		destination := remoteNode + largeSiteSize/2
 		network.requireResponse(localNode, destination, testTimeout)
@@ -105,7 +106,7 @@ func TestGatewayThatDoesNotDeliverIsBypassed(t *testing.T) {
 }
 
 func TestSiteIsReachedWithoutItsGateways(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newLargeNetwork(t, 2).startAllNodes()
 		for index := range topology.NodeID(largeSiteSize / 2) {
 			network.nodes[remoteNode+index].Close()
@@ -115,7 +116,7 @@ func TestSiteIsReachedWithoutItsGateways(t *testing.T) {
 }
 
 func TestFailedLinkIsRelayedToEveryNode(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newLargeNetwork(t, 3).startAllNodes()
 		network.requestFromSite(localNode, testTimeout)
 		network.cutLink(0, 1)
@@ -126,7 +127,7 @@ func TestFailedLinkIsRelayedToEveryNode(t *testing.T) {
 }
 
 func TestCutOffSiteCausesFewRelayedFrames(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newLargeNetwork(t, 3).startAllNodes()
 		network.cutLink(0, 1)
 		network.cutLink(2, 1)
@@ -140,7 +141,7 @@ func TestCutOffSiteCausesFewRelayedFrames(t *testing.T) {
 }
 
 func TestBypassIsRepeatedAfterACut(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newLargeNetwork(t, 2).startAllNodes()
 		destination := remoteNode + largeSiteSize/2
 		network.requireResponse(localNode, destination, testTimeout)

@@ -6,20 +6,10 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime"
 	"sync"
 	"syscall"
-	"testing"
-	"testing/synctest"
 	"time"
 )
-
-// runOnFakeClock runs a test whose networks are in memory, so that no time limit depends on the machine's speed.
-func runOnFakeClock(t *testing.T, test func(t *testing.T)) {
-	// Timers that fire concurrently in one bubble crash the race detector: https://go.dev/issue/78156.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, test)
-}
 
 // memoryNetwork is a loopback interface with unlimited buffers. Unlike a socket, it lets the clock of synctest advance.
 type memoryNetwork struct {

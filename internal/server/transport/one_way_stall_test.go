@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 // stallingConn discards its writes while isStalled is set, and keeps reading.
@@ -26,7 +27,7 @@ func (conn stallingConn) Write(data []byte) (int, error) {
 func (conn stallingConn) WriteWithoutWaiting(data []byte) (int, error) { return conn.Write(data) }
 
 func TestOneWayStallInsideASiteIsRelayed(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newTestNetwork(t, networkOptions{siteCount: 1, nodesPerSite: 3, isInMemory: true})
 		other, isStalled := localNode+1, &atomic.Bool{}
 		otherAddress, localAddress := network.file.Cluster.GetNode(other).PeerAddress, network.file.Cluster.GetNode(localNode).PeerAddress

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
@@ -84,13 +85,13 @@ func checkHealBehindProxy(t *testing.T, options networkOptions, other topology.N
 }
 
 func TestLinkBetweenSitesHealsBehindProxy(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		checkHealBehindProxy(t, networkOptions{siteCount: 2, nodesPerSite: 1, useTLS: true, isInMemory: true}, remoteNode)
 	})
 }
 
 func TestOnlyLinkInsideASiteHealsBehindProxy(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		checkHealBehindProxy(t, networkOptions{siteCount: 1, nodesPerSite: 2, useTLS: true, isInMemory: true}, localNode+1)
 	})
 }
@@ -99,14 +100,14 @@ func TestOnlyLinkInsideASiteHealsBehindProxy(t *testing.T) {
 func TestKnownBugOnlyLinkInsideALargeSiteHealsLateBehindProxy(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "got no response", func(t *testing.T) {
-		runOnFakeClock(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			checkHealBehindProxy(t, networkOptions{siteCount: 1, nodesPerSite: largestSiteSize, isInMemory: true}, localNode+1)
 		})
 	})
 }
 
 func TestFailedLinkInsideASiteIsRelayed(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		other := localNode + 1
 		network, isCut := startProxiedPair(t, networkOptions{siteCount: 1, nodesPerSite: 4, useTLS: true, isInMemory: true}, other)
 		network.startAllNodes()
@@ -128,7 +129,7 @@ func TestFailedLinkInsideASiteIsRelayed(t *testing.T) {
 }
 
 func TestSilentLocalPeerCausesFewCopies(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newTestNetwork(t, networkOptions{siteCount: 1, nodesPerSite: 3, isInMemory: true})
 		sender, relay := network.startNode(localNode), network.startNode(localNode+2)
 		startTime := time.Now()

@@ -16,6 +16,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 )
 
 func TestPayloadsArriveIntact(t *testing.T) {
@@ -47,7 +48,7 @@ func TestPayloadsArriveIntact(t *testing.T) {
 }
 
 func TestIdleLinkCarriesNoTraffic(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newTestNetwork(t, networkOptions{siteCount: 1, nodesPerSite: 3, isInMemory: true}).startAllNodes()
 		network.requireResponse(0, 1, testTimeout)
 		network.nodes[0].Send(1, []byte("needs an acknowledgement"))
@@ -64,7 +65,7 @@ func TestIdleLinkCarriesNoTraffic(t *testing.T) {
 }
 
 func TestResponsesCarryTheAcknowledgements(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newTestNetwork(t, networkOptions{siteCount: 1, nodesPerSite: 2, isInMemory: true}).startAllNodes()
 		const requestCount = 10
 		for range requestCount {
@@ -78,7 +79,7 @@ func TestResponsesCarryTheAcknowledgements(t *testing.T) {
 }
 
 func TestSimultaneousDialsConvergeOnOneConnection(t *testing.T) {
-	runOnFakeClock(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newTestNetwork(t, networkOptions{siteCount: 2, nodesPerSite: 1, roundTrip: 40 * time.Millisecond, isInMemory: true}).startAllNodes()
 		network.nodes[remoteNode].Send(localNode, []byte("starts the second dial"))
 		for range 3 {
