@@ -56,7 +56,6 @@ An open whose first attempt got no response, and whose success follows a lost cl
 | --- | --- |
 | The file has a lost close and then the replay of an earlier, lost open, without its unanswered attempt | A close, and then a new open |
 | A lost close is repeated before the settlement, and is not marked as a replay | A new close |
-| A second loss of every site follows, and its file has a call that the first settlement restored as superseded, which no record log keeps. The line is refused as ambiguous | That call is lost now, and the later line is a replay |
 
 **Tests.** `TestRandomSaleHistoriesEndInTheirTrueStateOrSellLess` compares 30,000 seeded histories of a total loss with a model. A file with every attempt ends in the true state, or in that of a concurrent call that sells less,
 and is refused only after an earlier loss. `sale_order_test.go` and `repeated_sale_call_test.go` have the cases above, whose expected failures are gone, and
@@ -66,8 +65,8 @@ and is refused only after an earlier loss. `sale_order_test.go` and `repeated_sa
 
 A model sent random opens, closes, schedules and placements to 60 pools on real processes, dropped a quarter of the responses, and settled from the complete record.
 After the loss of a cut-off site, twice, or of every site, also from the previous release, no line was refused and every pool ended in its true state. The earlier rules left two closed pools open.
-A second loss of every site, with the lines of both, refused six, which the earlier rules had accepted: `TestKnownBugSecondTotalLossRefusesACallThatTheFirstSettlementSuperseded`.
-Without those lines every state was right. Saving superseded calls in the record log would end that; it needs a new record, and was not tried.
+A second loss of every site, with the lines of both, refused six, which the earlier rules had accepted.
+Without those lines every state was right. The record log now [keeps superseded calls](bug-record-log-lacked-superseded-sale-calls.md), which ends that.
 
 **An added site.** A site that was added between the loss of every site and the settlement counted as a survivor. It stamped the repeat of a lost open, which undid a later close, and the pool sold after the settlement, on real processes too.
 It is no survivor now, and the settlement stamps such a repeat again: `TestRepeatOfALostOpenAtAnAddedSiteUndoesNoClose` and `TestNewOpenAtAnAddedSiteStaysInForce`.

@@ -104,6 +104,14 @@ func CompareSaleCalls(left, right SaleCall) int {
 	return cmp.Or(cmp.Compare(left.TimeMillis, right.TimeMillis), cmp.Compare(left.Shard, right.Shard), bytes.Compare(left.IDHash[:], right.IDHash[:]))
 }
 
+// HasStamp reports whether the sale has the id of call with the same stamp. It accepts a nil Sale.
+func (sale *Sale) HasStamp(call SaleCall) (found bool) {
+	if sale != nil {
+		_, found = slices.BinarySearchFunc(sale.Calls, call, CompareSaleCalls)
+	}
+	return found
+}
+
 // AreSaleCallsEqual need not compare the parameters, since a shard stamps an id once.
 func AreSaleCallsEqual(left, right SaleCall) bool {
 	return CompareSaleCalls(left, right) == 0 && left.IsApplied == right.IsApplied

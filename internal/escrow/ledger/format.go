@@ -65,7 +65,7 @@ const (
 	confirmRecordPrefix    = "\x0c" // + grant id, once a confirm was refused: no value
 	refusalRecordPrefix    = "\x13" // + id: whether it is closed; + id + "\x00" + a request's other fields: its code and then its pool
 	limitRecordPrefix      = "\x1a" // + pool name: LimitRecord
-	saleRecordPrefix       = "\x1b" // + pool name: a protocol.Sale with only its calls in force
+	saleRecordPrefix       = "\x1b" // + pool name: a protocol.Sale with its calls in force, or with new superseded ones
 	startRecordPrefix      = "\x1c" // The recovery number of the incarnation that wrote the following records, and an optional protocol.KnownUntilLimit
 	activationRecordPrefix = "\x1d" // The preceding records include a settlement's imports: no value
 )

@@ -92,7 +92,7 @@ func (ledger *Ledger) UpgradeRecords(placement Placement, recordLength int64) {
 			pool.SaveCreationEvent()
 		}
 		if pool.GetSale() != nil {
-			pool.saveSaleRecord()
+			pool.saveSaleRecords(nil)
 		}
 		if totals := (HandoffTotals{Units: pool.row.Allocated, Count: pool.row.CountOffset}); totals != (HandoffTotals{}) {
 			ledger.GetPool(pool.Name).addHandoffTotals(UnknownPeer, totals)

@@ -40,11 +40,28 @@ func (pool *Pool) SaveLimitRecord() {
 	pool.ledger.putPoolRecord(limitRecordPrefix+pool.Name, pool.Name, pool.ledger.encode(&record))
 }
 
-// saveSaleRecord saves the part that is in force. Earlier calls matter only to their repeats, and other shards have them.
-func (pool *Pool) saveSaleRecord() {
-	sale := *pool.GetSale()
-	sale.Calls = sale.ListCallsInForce()
-	pool.ledger.putPoolRecord(saleRecordPrefix+pool.Name, pool.Name, pool.ledger.encode(&sale))
+// saveSaleRecords saves each stamp that previous lacks, and then the part that is in force. A successor merges all these
+// records, so it recognizes the repeat of a superseded call, and has the lowest stamp of each id.
+func (pool *Pool) saveSaleRecords(previous *protocol.Sale) {
+	saveRecord := func(sale *protocol.Sale) {
+		pool.ledger.putPoolRecord(saleRecordPrefix+pool.Name, pool.Name, pool.ledger.encode(sale))
+	}
+	inForce, superseded, sizeBytes := *pool.GetSale(), protocol.Sale{}, 0
+	inForce.Calls = inForce.ListCallsInForce()
+	for _, call := range pool.GetSale().Calls {
+		if previous.HasStamp(call) || inForce.HasStamp(call) {
+			continue
+		}
+		if sizeBytes += call.Msgsize(); sizeBytes > recordlog.MaxValueSize/2 && len(superseded.Calls) > 0 {
+			saveRecord(&superseded)
+			superseded.Calls, sizeBytes = nil, call.Msgsize()
+		}
+		superseded.Calls = append(superseded.Calls, call)
+	}
+	if len(superseded.Calls) > 0 {
+		saveRecord(&superseded)
+	}
+	saveRecord(&inForce)
 }
 
 // FinishCopy ends protocol.PhaseCopying with the first record of this incarnation.

@@ -33,7 +33,7 @@ func (pool *Pool) putSaleRow(row saleRow) {
 	previous := pool.saleRow.sale
 	pool.saleRow = row
 	if row.sale != previous {
-		pool.saveSaleRecord()
+		pool.saveSaleRecords(previous)
 	}
 	pool.ledger.RecordChange(pool.Name)
 	value, _ := row.sale.MarshalMsg(msgp.AppendBool(nil, row.isAnnouncing)) // Fails only for types that a Sale does not contain.

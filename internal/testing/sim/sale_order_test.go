@@ -72,21 +72,27 @@ func TestReplayOfALostOpenUndoesNoLostClose(t *testing.T) {
 	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
 }
 
-// See journal/bug-repeated-sale-call-before-settlement.md. No record log has the close, which was never in force after its restoration.
-func TestKnownBugSecondTotalLossRefusesACallThatTheFirstSettlementSuperseded(t *testing.T) {
+// The close is never in force after its restoration. Its repeat before the first settlement has a stamp above that of the open.
+func TestSecondTotalLossInheritsACallThatTheFirstSettlementSuperseded(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, `id="close" is ambiguous`, func(t *testing.T) {
+	for _, repeatsClose := range []bool{false, true} {
 		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
 		scenario.RunFor(witnessDelay)
 		restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
 		closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
 		file := makeFile(closing, scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0)))
-		scenario.rollBackSite(restoreDisks)
+		if scenario.rollBackSite(restoreDisks); repeatsClose {
+			scenario.recordWrite(0, closing.Request)
+		}
 		scenario.settle(file)
 		scenario.RunFor(witnessDelay)
-		scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
+		if scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0))); repeatsClose {
+			file = makeFile()
+		}
 		scenario.settle(file)
-	})
+		scenario.require(scenario.expectCode(protocol.CodeOK, 0, closing.Request).Response.Replayed, "the close has executed again")
+		scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
+	}
 }
 
 // addSiteAfterLostOpen loses an open with every shard. The site that is then added is not frozen, and gets a part of the pool with the close.
