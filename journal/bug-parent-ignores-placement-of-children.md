@@ -22,7 +22,7 @@ If the placed children's limits cover the whole parent, a sibling without weight
 
 **Still open.** A shard does not know which child has sold. It attributes all sales to the placed ones, since the opposite error would take units from a sibling that follows demand today.
 A sibling's sales therefore lower the placed share, and a placed child that has sold out keeps its part of it (`TestKnownBugSoldOutChildKeepsAShareOfItsParent`). The exact rule needs every child's free units at the parent's brokers, durably.
-A last ancestor's origin also knows only its own children, and an adjustment starts no round.
+A last ancestor's origin also knows only its own children.
 
 **Tests.** `TestCutOffSiteSellsItsPlacedChild`, `TestAncestorsFollowThePlacementOfTheirDescendants`, `TestParentServesAPlacedChildAndOneThatFollowsDemand` and two more failed before.
 `TestCutOffSiteSellsAChildThatFollowsItsPlacedSibling` checks the reserve, and `TestImportPlacesTheParentOfPlacedPools` uses real nodes. `TestKnownBugSalesOfASiblingLowerTheShareOfAPlacedChild` shows the open part.

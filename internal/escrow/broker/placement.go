@@ -33,6 +33,8 @@ type placement struct {
 	siteWeights    []int64
 	// hasNewCall is set until TakeNewCall.
 	hasNewCall bool
+	// knownLimit is the latest one seen, or 0 while the shard has no account.
+	knownLimit int64
 
 	// demand is the whole site's at a broker.
 	demand rate.History

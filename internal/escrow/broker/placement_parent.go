@@ -8,7 +8,7 @@ import (
 
 // "Parents" in spec/placement.md.
 
-// TakeNewCall reports once that a placement call is new to this leader. The pool's ancestors must then get FollowDescendant.
+// TakeNewCall reports once that a placement call, or the limit of a placed pool, is new to this leader. The pool's ancestors must then get FollowDescendant.
 func (pool *Pool) TakeNewCall() bool {
 	hasNewCall := pool.placement.hasNewCall
 	pool.placement.hasNewCall = false
@@ -19,6 +19,32 @@ func (pool *Pool) TakeNewCall() bool {
 func (pool *Pool) EndPlacement() {
 	if len(pool.placement.siteWeights) > 0 {
 		pool.placement.siteWeights, pool.placement.hasNewCall = nil, true
+	}
+}
+
+// followLimit counts a new limit as a call, because the limits of a pool and of its placed descendants determine its targets.
+func (pool *Pool) followLimit(now time.Duration) {
+	placement := &pool.placement
+	if pool.Account != nil && pool.Account.GetKnownLimit() != placement.knownLimit {
+		placement.knownLimit = pool.Account.GetKnownLimit()
+		placement.hasNewCall = placement.hasNewCall || len(placement.siteWeights) > 0
+		pool.FollowChildren(now)
+	}
+	if placement.hasNewCall {
+		pool.announceLimitToAncestors()
+	}
+}
+
+// announceLimitToAncestors links a placed pool's broker with its ancestors' brokers in the same site. An adjustment travels
+// only over links, and a shard without units has none.
+func (pool *Pool) announceLimitToAncestors() {
+	if !pool.IsPrimary() || len(pool.placement.siteWeights) == 0 || pool.Account.GetRow().LimitVersion == 0 {
+		return
+	}
+	for _, ancestor := range pool.Account.GetAncestors() {
+		if broker := pool.tree.Cluster.GetBroker(ancestor, pool.tree.GetSiteIndex()); broker != pool.tree.Shard && pool.Account.FindLink(broker) == nil {
+			pool.offerUnits(broker, 0)
+		}
 	}
 }
 

@@ -330,14 +330,36 @@ func TestKnownBugDeletionOfAPlacedChildEndsTheCreationWeightsOfItsParent(t *test
 	})
 }
 
-func TestKnownBugRaiseOfAParentIgnoresItsPlacedChild(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "rights_unreachable", func(t *testing.T) {
-		scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 3000)
+func TestRaiseOfAParentFollowsItsPlacedChild(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		scenario, siteIndex := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}}, 3000), int(seed%3)
 		scenario.expectCode(protocol.CodeOK, 0, makeChild("section", showPool, 6000))
-		scenario.placeChild("section", "placement", 0, 1)
+		scenario.placeChild("section", "placement", append(make([]int64, siteIndex), 1)...)
 		scenario.expectCode(protocol.CodeOK, 0, makeAdjustment(scenario.MakeID(0), 3000))
+		scenario.expectNoMessagesWhileIdle()
+		scenario.expectGrantInCut(siteIndex, "section", 5500)
+		scenario.finish()
+	})
+}
+
+// The rows are too small to be spread in a site, so the parent's brokers have no units of most of them.
+func TestParentFollowsTheRaisesOfItsPlacedChildren(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, seed uint64) {
+		const rowCount, rowLimit = 10, 30
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}}, 2*rowCount*rowLimit)
+		for index := range rowCount {
+			row := fmt.Sprint("row-", index)
+			scenario.expectCode(protocol.CodeOK, 0, makeChild(row, showPool, rowLimit))
+			scenario.expectCode(protocol.CodeOK, 0, makePlacement(row, "placement", scenario.cluster.GetBroker(row, 0), 0, 1))
+		}
 		scenario.RunFor(placementTimeout)
-		scenario.expectGrantInCut(1, "section", 5500)
+		for index := range rowCount {
+			raise := makeAdjustment(scenario.MakeID(0), rowLimit)
+			raise.Pool = fmt.Sprint("row-", index)
+			scenario.expectCode(protocol.CodeOK, 0, raise)
+		}
+		scenario.expectNoMessagesWhileIdle()
+		scenario.expectSitePercents(0, 100, 0)
+		scenario.finish()
 	})
 }
