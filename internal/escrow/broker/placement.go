@@ -255,6 +255,7 @@ func (pool *Pool) finishRound(now time.Duration) {
 		shares.setTargetsByWeight(placement.siteWeights)
 	} else {
 		shares.setPlacedUnits(pool.Account.GetKnownLimit(), pool.Account.ListPlacedDescendants(), rounds.hasAutomaticChild)
+		pool.announceToEmptySites(shares)
 		shares.addOlderDemand()
 		shares.setTargetsByDemand(followsCall && rounds.hasEqualPrior)
 	}

@@ -48,6 +48,15 @@ func (pool *Pool) announceLimitToAncestors() {
 	}
 }
 
+// announceToEmptySites opens the account of a site that was added after the pool's creation. It could not request its placed units.
+func (pool *Pool) announceToEmptySites(shares siteShares) {
+	for _, share := range shares[1:] {
+		if broker := pool.tree.Cluster.GetBroker(pool.name, share.siteIndex); share.freeUnits == 0 && share.placedUnits > 0 && pool.Account.FindLink(broker) == nil {
+			pool.offerUnits(broker, 0)
+		}
+	}
+}
+
 // FollowDescendant starts to apply a descendant's new placement call, unless the pool has weights of its own.
 func (pool *Pool) FollowDescendant(now time.Duration, descendant *Pool) {
 	if pool.isAutomatic() {

@@ -363,3 +363,20 @@ func TestParentFollowsTheRaisesOfItsPlacedChildren(t *testing.T) {
 		scenario.finish()
 	})
 }
+
+func TestAddedSiteGetsTheParentOfItsPlacedChild(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}}, 6000)
+		scenario.expectCode(protocol.CodeOK, 0, makeChild("tier", showPool, 6000))
+		row := makeChild("row", "tier", 6000)
+		row.Query.Ancestors = append(row.Query.Ancestors, showPool)
+		scenario.expectCode(protocol.CodeOK, 0, row)
+		scenario.AddSite(3)
+		scenario.finishGrowth()
+		scenario.placeChild("row", "placement", 1, 0, 9)
+		scenario.expectSitePercents(10, 0, 90)
+		scenario.expectNoMessagesWhileIdle()
+		scenario.expectGrantInCut(2, "row", 5300)
+		scenario.finish()
+	})
+}
