@@ -246,6 +246,8 @@ type PlacementMessage struct {
 	TotalDemandUnits, EchoedTotalDemandUnits float64
 	// HasAutomaticChild is set by the origin of a pool with placed descendants, if it also has a child that follows demand.
 	HasAutomaticChild bool
+	// HasSurplus is set in the origin's queries after a settlement has freed units. The receiver then runs rounds too.
+	HasSurplus bool
 }
 
 // UnitClaim is the units of one pool that a shard's waiting requests of one rank need: see spec/priority.md.

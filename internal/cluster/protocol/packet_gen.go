@@ -2335,8 +2335,8 @@ func (z PlacementKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PlacementMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendInt64(o, z.PlacedAtMillis)
@@ -2348,6 +2348,7 @@ func (z *PlacementMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.TotalDemandUnits)
 	o = msgp.AppendFloat64(o, z.EchoedTotalDemandUnits)
 	o = msgp.AppendBool(o, z.HasAutomaticChild)
+	o = msgp.AppendBool(o, z.HasSurplus)
 	return
 }
 
@@ -2452,6 +2453,14 @@ func (z *PlacementMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasSurplus, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasSurplus")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2466,7 +2475,7 @@ func (z *PlacementMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PlacementMessage) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint64Size + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint64Size + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -185,7 +185,7 @@ func (releaser *releaser) applyDecrement(pool *pool, decrement *decrement, curre
 	case current.request.Operation == protocol.OperationIncreaseLimit:
 		releaser.applyIncrease(pool, current)
 	case current.request.Operation == protocol.OperationRecoverShard:
-		pool.rights.ApplySettlement(&current.request.Query.Recovery.Settlements[0])
+		pool.rights.ApplySettlement(releaser.now.Monotonic, &current.request.Query.Recovery.Settlements[0])
 		releaser.calls.completeWithCode(current, protocol.CodeOK)
 	case decrement.foreign != nil:
 		releaser.applyHandoff(pool, decrement)

@@ -163,7 +163,7 @@ func (settler *settler) settleAtOrigin(pool *pool, settlements []protocol.Settle
 	switch units := account.GetRow().RetiredCount - settlements[0].RetiredCount; {
 	case account.IsSettled(&settlements[0]) || settler.calls.parkedByID[id] != nil:
 	case units <= 0:
-		pool.rights.ApplySettlement(&settlements[0])
+		pool.rights.ApplySettlement(settler.now.Monotonic, &settlements[0])
 	default:
 		query := &protocol.Query{Recovery: &protocol.RecoveryRequest{Settlements: settlements}}
 		settler.releaser.startDecrement(pool, &decrement{units: units}, &call{

@@ -1,6 +1,10 @@
 package broker
 
-import "github.com/escrowd/escrowd/internal/cluster/protocol"
+import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+)
 
 // IncreaseLimit raises the limit at the origin, and shares the new units among the sites.
 func (pool *Pool) IncreaseLimit(id string, claim uint32, units int64) {
@@ -10,12 +14,13 @@ func (pool *Pool) IncreaseLimit(id string, claim uint32, units int64) {
 }
 
 // ApplySettlement frees the surplus at the origin, and shares it like a raise, so that a recovered site has units again.
-func (pool *Pool) ApplySettlement(settlement *protocol.Settlement) {
+func (pool *Pool) ApplySettlement(now time.Duration, settlement *protocol.Settlement) {
 	previousFreeUnits := pool.Account.GetFree()
 	pool.Account.Settle(settlement)
 	surplus, weights := pool.Account.GetFree()-previousFreeUnits, pool.Account.GetSale().GetPlacement().SiteWeights
 	if surplus > 0 {
 		pool.Distribute(surplus, weights)
+		pool.placeSurplus(now)
 		pool.announcer.AnnounceUnsettled(pool.Account)
 	}
 }

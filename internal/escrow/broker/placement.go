@@ -65,6 +65,8 @@ type roundState struct {
 	hasEqualPrior bool
 	// hasAutomaticChild is the origin's latest PlacementMessage.HasAutomaticChild.
 	hasAutomaticChild bool
+	// hasSurplus is set at the origin from a settlement's surplus until the end of the rounds that follow it.
+	hasSurplus bool
 	// targetUnits is the own site's latest target.
 	targetUnits int64
 }
@@ -228,7 +230,7 @@ func (pool *Pool) startRound(now time.Duration) time.Duration {
 		site, broker := &rounds.sites[siteIndex], pool.tree.Cluster.GetBroker(pool.name, siteIndex)
 		site.isQueried, site.hasReported = broker != pool.tree.Shard && !pool.tree.Peers.IsSuspected(broker), false
 		if site.isQueried {
-			pool.sendSiteDemand(now, broker, protocol.PlacementMessage{Kind: protocol.PlacementQuery, Units: siteUnits})
+			pool.sendSiteDemand(now, broker, protocol.PlacementMessage{Kind: protocol.PlacementQuery, Units: siteUnits, HasSurplus: rounds.hasSurplus})
 		}
 	}
 	return rounds.timeoutAt
@@ -261,6 +263,7 @@ func (pool *Pool) finishRound(now time.Duration) {
 	}
 	rounds.countCallRound(now, shares)
 	pool.Account.SetCallRounds(rounds.remainingCallRounds > 0)
+	rounds.hasSurplus = rounds.hasSurplus && rounds.remainingCallRounds > 0
 	// A donor that owes over a third of its units may have to recall some from its members, which takes another round.
 	rounds.timeoutAt, rounds.dueFraction = deadline.Never, roundFraction
 	if followsCall && !rounds.hasEqualPrior && len(placement.siteWeights) == 0 {
@@ -302,7 +305,9 @@ func (pool *Pool) HandlePlacement(now time.Duration, from topology.ShardID, mess
 	mayDonate := followsSameCall && !hasWaiters && !slices.ContainsFunc(pool.inbound, func(demand inboundDemand) bool { return demand.Waiting > 0 })
 	switch message.Kind {
 	case protocol.PlacementQuery:
-		pool.mergeSiteDemand(now, from, message)
+		if pool.mergeSiteDemand(now, from, message); message.HasSurplus {
+			pool.FollowChildren(now)
+		}
 		siteUnits := pool.estimateSiteUnits()
 		if float64(siteUnits)*message.DemandUnits > float64(message.Units)*placement.demand.GetUnits(now) {
 			placement.newUnits = 0 // The site that runs out first starts the rounds.

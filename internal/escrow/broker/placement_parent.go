@@ -35,6 +35,14 @@ func (pool *Pool) followLimit(now time.Duration) {
 	}
 }
 
+// placeSurplus starts rounds in every site. Unlike a raise, a settlement's surplus changes no limit that their brokers would notice.
+func (pool *Pool) placeSurplus(now time.Duration) {
+	if pool.isAutomatic() && pool.Account.HasPlacedDescendant() {
+		pool.extendCallRounds(now, false)
+		pool.getRounds().hasSurplus = true
+	}
+}
+
 // announceLimitToAncestors links a placed pool's broker with its ancestors' brokers in the same site. An adjustment travels
 // only over links, and a shard without units has none.
 func (pool *Pool) announceLimitToAncestors() {

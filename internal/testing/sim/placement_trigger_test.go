@@ -380,3 +380,19 @@ func TestAddedSiteGetsTheParentOfItsPlacedChild(t *testing.T) {
 		scenario.finish()
 	})
 }
+
+func TestSurplusOfAParentFollowsItsPlacedChild(t *testing.T) {
+	runSeeds(t, 9, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3, 3}}, 6000)
+		scenario.expectCode(protocol.CodeOK, 0, makeChild("section", showPool, 6000))
+		percents := []int64{20, 20, 20}
+		percents[seed%3] = 60
+		scenario.placeChild("section", "placement", percents...)
+		scenario.replaceSite(int(seed / 3 % 3))
+		scenario.RunFor(2 * placementTimeout)
+		scenario.settleFromHistory()
+		scenario.expectNoMessagesWhileIdle()
+		scenario.expectSitePercents(percents...)
+		scenario.finish()
+	})
+}
