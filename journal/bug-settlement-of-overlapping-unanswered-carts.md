@@ -25,7 +25,14 @@ Cost: none.
 
 A second model ran 48 further cases on real processes. The fix repairs one and worsens none. Ten fail with and without it: six are misapplied, and four refused.
 
-## Still open
+## A guess among grants that fit alike
 
-If the only acknowledged call is a release from the common pool, its response fits both grants. `findUse` takes the first, so `settle` succeeds, and the order can get the other grant's pools. `121a5fa5` refuses that file.
-The line should be named as ambiguous. No fix has been tried. `TestKnownBugSettlementGuessesAmongUnansweredCarts` shows it.
+That review also found a loss. If the only acknowledged call was a release from the common pool, its response fitted both grants. `findUse` took the first, so `settle` succeeded, and the order got the other grant's pools. `121a5fa5` refuses that file.
+The same guess chose between two quantities of one pool, and gave a confirm or an addition without a body to either grant.
+
+After the trace, each grant that only other lines prove is now compared with the id's other unanswered grants. If the responses contradict it and fit another, its lines are dropped. If they fit both, the command names both lines and changes nothing.
+An inherited record decides by itself. The comparison uses bounds on the units of each pool, not the search for a history, so it can call a pair ambiguous that an exact search would separate.
+
+Cost: a file in which the guess was right is refused too, as by `121a5fa5`.
+
+Test: `TestSettlementSelectsAnUnansweredGrantOnlyIfTheResponsesExcludeTheOthers`.

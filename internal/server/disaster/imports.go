@@ -188,6 +188,9 @@ func (s *settlement) planCalls(calls []RecordedCall) (imports []*plannedImport, 
 	if err == nil {
 		err = s.omitRedundantGrants(groups)
 	}
+	if err == nil {
+		err = s.checkCompetingGrants(groups)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -18,14 +18,18 @@ type idUse struct {
 	request *protocol.Request
 	// attemptIndex is that of the first line with request. At proofIndex, a response shows that the use has begun.
 	attemptIndex, proofIndex int
-	// isRecorded is set if the id's last record is of this use, and hasSuccess if an acknowledged call can be.
-	isRecorded, hasSuccess bool
-	lastSuccessLine        int
+	// isRecorded is set if the id's last record is of this use, and hasAnsweredDecision if a line has the outcome of request.
+	isRecorded, hasAnsweredDecision bool
+	// successIndexes are those of the acknowledged calls that can be of this use, apart from its decision.
+	successIndexes  []int
+	lastSuccessLine int
 	// pools have had its units. optionPools, those of a choice, only keep its record. possiblePools are those of unanswered amendments.
 	pools, optionPools, possiblePools []string
 }
 
 func (use *idUse) isCertain() bool { return use.isRecorded || use.proofIndex != unknownIndex }
+
+func (use *idUse) hasSuccess() bool { return len(use.successIndexes) > 0 }
 
 func (use *idUse) listLifetimePools() []string { return slices.Concat(use.pools, use.optionPools) }
 
@@ -121,7 +125,7 @@ func (trace *useTrace) addDecisions() {
 			use.pools = listPoolNames(call.Request.ListItems())
 			continue
 		}
-		use.pools, use.proofIndex = trace.listDecidedPools(&call.ImportedCall), index
+		use.pools, use.proofIndex, use.hasAnsweredDecision = trace.listDecidedPools(&call.ImportedCall), index, true
 		if chosen := listPoolNames(call.ListReportedItems()); call.Request.IsChoice() && len(chosen) > 0 {
 			use.pools, use.optionPools = trace.addAncestors(chosen), use.pools
 		} else if call.Request.IsChoice() && call.IsSoldOut() {
@@ -195,7 +199,7 @@ func (trace *useTrace) followEdit(index int, call *RecordedCall) error {
 	} else if use = trace.current; use == nil {
 		return nil
 	}
-	use.hasSuccess, use.lastSuccessLine = true, call.LineNumber
+	use.successIndexes, use.lastSuccessLine = append(use.successIndexes, index), call.LineNumber
 	if use.pools = addDistinctPools(use.pools, trace.listTakenPools(call)); index <= use.proofIndex {
 		trace.current = use
 	}
@@ -230,7 +234,7 @@ func (trace *useTrace) mayOutliveDeletion(use *idUse) bool {
 // findLastUse returns nil if the id is unused or closed. It sets earlierPools.
 func (trace *useTrace) findLastUse() *idUse {
 	last := trace.findUse(func(use *idUse) bool {
-		return trace.hasLivePool(use.listLifetimePools()) && (use.isCertain() || use.hasSuccess)
+		return trace.hasLivePool(use.listLifetimePools()) && (use.isCertain() || use.hasSuccess())
 	})
 	isClosed := trace.probe.IsPermanent || slices.ContainsFunc(trace.calls, func(call RecordedCall) bool { return closesID(&call.ImportedCall) })
 	switch {
@@ -248,7 +252,7 @@ func (trace *useTrace) findLastUse() *idUse {
 	}
 	trace.earlierPools = slices.Clone(trace.probe.EarlierPools)
 	for _, use := range trace.uses {
-		if use != last && (use.isCertain() || use.hasSuccess) && !trace.hasLivePool(use.listLifetimePools()) {
+		if use != last && (use.isCertain() || use.hasSuccess()) && !trace.hasLivePool(use.listLifetimePools()) {
 			trace.earlierPools = addDistinctPools(trace.earlierPools, use.listLifetimePools())
 		}
 	}

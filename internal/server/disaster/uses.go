@@ -23,6 +23,8 @@ type callGroup struct {
 	probe protocol.ImportProbe
 	// continuesRecord is as in protocol.Import.
 	continuesRecord bool
+	// ambiguityError is set if the calls fit several unanswered grants.
+	ambiguityError error
 }
 
 func listPoolNames(items []protocol.Item) (pools []string) {
@@ -122,6 +124,11 @@ func (s *settlement) selectLastUse(group *callGroup) error {
 		return err
 	}
 	use := trace.findLastUse()
+	var contradicted *idUse
+	if contradicted, group.ambiguityError = trace.compareGrants(use); contradicted != nil {
+		trace.omitDecisions(contradicted)
+		return s.selectLastUse(group)
+	}
 	var selected []RecordedCall
 	for index, call := range group.calls {
 		isSelected := closesID(&call.ImportedCall)
