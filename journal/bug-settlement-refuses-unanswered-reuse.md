@@ -1,20 +1,24 @@
-# A settlement refuses some unanswered grants of a reused id
+# A settlement refused some unanswered grants that had conflicted
 
-A model found it in 2 of the seeds 700 to 999 of `TestSettlementReproducesRandomOrdersWithRetries`. It is open, and no fix has been attempted.
+A model found it in about 1 of 200 seeds of `TestSettlementReproducesRandomOrdersWithRetries`. It was not shown on real processes.
 
 ## Symptom
 
-`settle` refuses a true file, names a line, and changes nothing. In both cases the id was used again after a deletion.
+`settle` refused a true file, named a line, and changed nothing. Each file had an unanswered grant that had conflicted with the id's order. Such a line stays although its retry was refused, if its pools are deleted later.
 
-- Seed 903: an unanswered grant had conflicted with the earlier order. The next order's grant is unanswered too, and shares a pool with it. The error is "the id was decided with other parameters or another outcome".
-- Seed 741: an unanswered grant that had no effect and an unanswered amendment name the same pool. A release of that pool "is ambiguous".
+## Causes
 
-## Probable cause
+1. The line named a pool of the inherited record, so it counted as that record's request. The shard then reported other parameters (seeds 903, 740093, 760095 and 760109).
+2. The record's use then seemed to begin at that line, so an earlier unanswered addition was dropped, although a response needed it (seed 740198).
+3. The line competed for a release with an ended use, although a third, acknowledged use had the id at that time (seed 741).
+4. It got the responses of another unanswered grant (seed 910961). See [the competing grants](bug-settlement-of-overlapping-unanswered-carts.md).
 
-This is from reading the lines, and has not been traced. A refused grant's attempt stays in the file if its pools are deleted later, because it can have succeeded before. It then competes for the later lines of that pool.
+## Fix
+
+An unanswered grant of a use that the shard has recorded is never imported. An unanswered addition to a pool of such a use goes to the shard, which applies it only if a response needs it. A use that is proven and has not ended gets the release.
+
+Cost: none.
 
 ## Test
 
-`TestKnownBugSettlementRefusesUnansweredGrantsOfAReusedID`.
-
-Seeds 740093 and 740198 are refused too, with "decided with other parameters" and "the response has units that no line adds". They have not been traced.
+`TestSettlementAcceptsAnUnansweredGrantThatHadConflicted`.

@@ -188,9 +188,10 @@ func (trace *useTrace) followEdit(index int, call *RecordedCall) error {
 	// An unanswered grant competes with each use that an unanswered amendment may have given its pool.
 	if use != nil && !use.isCertain() {
 		rival := trace.findUse(func(other *idUse) bool { return other != use && hasCommonPool(other.possiblePools, named) })
-		if rival != nil && rival.isCertain() && trace.mayHaveEnded(rival, call.LineNumber) {
+		isCurrentLive := !trace.mayHaveEnded(trace.current, call.LineNumber) && trace.current.isCertain()
+		if rival != nil && rival.isCertain() && trace.mayHaveEnded(rival, call.LineNumber) && (!isCurrentLive || trace.current.proofIndex > index) {
 			return makeAmbiguityError(call)
-		} else if !trace.mayHaveEnded(trace.current, call.LineNumber) && trace.current.isCertain() {
+		} else if isCurrentLive {
 			use = nil
 		}
 	}

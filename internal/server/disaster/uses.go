@@ -137,6 +137,7 @@ func (s *settlement) selectLastUse(group *callGroup) error {
 		case use == nil:
 			isCancelledID := group.probe.IsPermanent && len(group.probe.Pools) == 0 // An adjustment's record is permanent too.
 			isSelected = isCancelledID && call.Request.Operation == protocol.OperationCancel || isEmptyRelease(&call)
+		case use.isRecorded && isUncertainGrant(call) && trace.findDecidedUse(&call) == use: // It was a replay or a conflict, unless it made the record.
 		case call.IsDecision(): // The shard names a second use with a live pool as a conflict.
 			isSelected = trace.findDecidedUse(&call) == use || s.hasLivePool(trace.findDecidedUse(&call).listLifetimePools()) && (!call.IsUncertain() || !use.isCertain())
 		default:
@@ -184,6 +185,8 @@ func (trace *useTrace) assignCall(use *idUse, index int, call *RecordedCall) (is
 		return !trace.mayBeOfCompactedUse(call), false
 	case followsProof || call.IsSuccess() && hasCommonPool(named, use.pools):
 		return true, false
+	case use.isRecorded && !use.hasAnsweredDecision && isUncertainAddition(call) && hasCommonPool(named, use.pools): // The shard applies it only if a response needs it.
+		return true, false
 	case call.IsSuccess() && len(named) > 0:
 		return trace.hasLivePool(trace.listTakenPools(call)), false
 	}
@@ -201,6 +204,11 @@ func (trace *useTrace) assignCall(use *idUse, index int, call *RecordedCall) (is
 		isSelected = followsAttempt && deletionLine > 0
 		return isSelected, !isSelected
 	}
+}
+
+func isUncertainAddition(call *RecordedCall) bool {
+	return call.IsUncertain() && call.Request.Operation == protocol.OperationAmend &&
+		slices.ContainsFunc(call.Request.ListItems(), func(item protocol.Item) bool { return item.Quantity > 0 })
 }
 
 // mayBeOfCompactedUse takes a call on an id of which neither the file nor the shard has a decision. The shard names any

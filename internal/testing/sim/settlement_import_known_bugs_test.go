@@ -83,13 +83,3 @@ func (environment stepMeasuringEnvironment) Execute(calls []disaster.Call) ([]pr
 	})
 	return responses, environment.err
 }
-
-// See journal/bug-settlement-refuses-unanswered-reuse.md.
-func TestKnownBugSettlementRefusesUnansweredGrantsOfAReusedID(t *testing.T) {
-	t.Parallel()
-	for seed, symptom := range map[uint64]string{741: "is ambiguous: remove it", 903: "decided with other parameters"} {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			knownbug.ExpectFailure(t, symptom, func(t *testing.T) { checkRandomOrders(t, seed, true) })
-		})
-	}
-}

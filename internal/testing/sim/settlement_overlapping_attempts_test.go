@@ -110,3 +110,11 @@ func TestSettlementSelectsAnUnansweredGrantOnlyIfTheResponsesExcludeTheOthers(t 
 		})
 	}
 }
+
+// Each seed has an unanswered grant without effect that shares a pool with the id's order. See journal/bug-settlement-refuses-unanswered-reuse.md.
+func TestSettlementAcceptsAnUnansweredGrantThatHadConflicted(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{741, 903, 740198, 910961} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { checkRandomOrders(t, seed, true) })
+	}
+}
