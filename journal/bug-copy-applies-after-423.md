@@ -28,9 +28,29 @@ The watermarks are per node. An attempt that got `503` at one node could reach t
 
 **Test.** `TestAbandonedAttemptHasNoEffectAfterItsRetryGotPoolClosed` failed before, on 4 of 4 seeds.
 
-**No fix exists** for an attempt that a client or a proxy gave up before a node had read it. A paused node reads the same bytes at the same time as in a run in which the caller repeats the id after the opening, and that repeat must be granted.
+**No complete fix exists** for an attempt that a client or a proxy gave up before a node had read it. A paused node reads the same bytes at the same time as in a run in which the caller repeats the id after the opening, and that repeat must be granted.
 The close of its connection is no sufficient evidence: it can be lost, or follow a check. That check [was built for deletions, and removed](bug-delayed-deletion.md). Their remedy, a saved refusal, would here refuse the repeat after the opening.
 `TestKnownBugAbandonedAttemptIsGrantedAfterItsRetryGotPoolClosed` shows it.
 
 A second model reviewed this, and saw no `423` for an open pool on real processes, also at an added site. It found by reading that a recovery or an older leader can lower the count below a router's, whose abandoned
 attempts then passed until the count had caught up. Such a call is now stale, which resets the router's count. `TestCallWithARefusalCountAboveTheShardsIsStale` failed before.
+
+## An attempt whose close has arrived
+
+The usual case is narrower than that proof: a caller or balancer times out after seconds, and its close waits in the paused node's kernel too.
+
+**Fix.** A node or proxy responds `503` to a grant, an amendment or a batch of them if the peer has closed the connection, and its last bytes arrived at least 1 s ago. Confirms and other completions still execute.
+A half-close looks the same, so such a caller gets `503` too, but only from a server that stalled for that second. It had the same response after 400 ms in the admission queue.
+
+**Failed attempt.** A request that is pipelined behind a slow one is old without any stall, so the check also needs 1 s since the connection's previous request ended. Taking that time from the last write refused
+a half-closed pipeline, because fasthttp buffers the responses of one.
+
+**Measured.** On real processes, without TLS, a node was paused, the attempt closed after 1.2 s, its retry got `423`, and the pool opened. The attempt was granted in 5 of 5 trials before, and in none after.
+200 half-closed grants at a running node were all decided.
+
+**Still open.** The attempt is granted if the close is lost, or the node resumes within 1 s of the request; both showed in that run. By reading, so it is if the pause follows the check, if its batch has a completion, and on
+systems other than Linux. With TLS, the second counts from the `close_notify`.
+
+**Cost.** One clock reading per request, and one `poll` for an order on a connection that is new or was idle for 1 s.
+
+**Tests.** `TestOrderThatWasClosedWhileUnreadIsNotExecuted` failed before. `TestHalfClosedPipelineIsExecutedBehindASlowCall` failed with the first attempt.

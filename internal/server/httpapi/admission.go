@@ -8,10 +8,15 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/admission"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
+	"github.com/escrowd/escrowd/internal/server/rawio"
 )
 
 // minAbandonedWait is the wait from which a request is worth the system call that tells whether its caller has left.
 const minAbandonedWait = 400 * time.Millisecond
+
+// minUnreadDuration exceeds the time for which a running server leaves a request unread. A close looks like the half-close of a
+// caller that still waits, so only a longer delay makes it evidence.
+const minUnreadDuration = time.Second
 
 // selectClass returns the admission class of a route's requests. That of a batch depends on its items.
 func selectClass(route *Route) admission.Class {
@@ -88,7 +93,17 @@ func (front *Frontend) WaitForAdmission(exchange *Exchange, class admission.Clas
 		front.rejectOverload(exchange)
 		return false
 	}
+	// The caller's retry may have got 423 meanwhile, which saves nothing. A late completion is still useful.
+	if class == admission.ClassOrder && wasClosedWhileUnread(exchange.GetSocket()) {
+		front.Reject(exchange, problemOverloaded, "the caller closed the connection while the server was stalled")
+		return false
+	}
 	return true
+}
+
+// wasClosedWhileUnread makes no system call on a connection with a recent response, behind which a request may have been pipelined.
+func wasClosedWhileUnread(socket *rawio.Conn) bool {
+	return time.Since(socket.RespondedAt) >= minUnreadDuration && socket.HasPeerClosed() && socket.GetIdleTime() >= minUnreadDuration
 }
 
 // delayUnqueuedResponse makes a response that preceded AdmitRequest wait its turn too. A flood of rejected

@@ -13,9 +13,12 @@ import (
 const firstRequestTimeout = 50 * time.Millisecond
 
 func (front *Frontend) trackConnection(conn net.Conn, state fasthttp.ConnState) {
-	if state == fasthttp.StateNew {
+	switch state {
+	case fasthttp.StateNew:
 		front.unusedConnections.Store(conn, nil)
-	} else if state != fasthttp.StateIdle {
+	case fasthttp.StateIdle:
+		getSocket(conn).RespondedAt = time.Now()
+	default:
 		front.unusedConnections.Delete(conn)
 	}
 }

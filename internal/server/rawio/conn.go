@@ -28,6 +28,8 @@ type Conn struct {
 	reader, writer transfer
 	// HandleClose, unless it is nil, is called by the Close that frees the descriptor.
 	HandleClose func()
+	// RespondedAt is when a server last finished a request of the connection. Only the reader may access it.
+	RespondedAt time.Time
 	// drainTimeout is the time.Duration of SetDrainOnClose, or 0.
 	drainTimeout atomic.Int64
 }
