@@ -8,7 +8,7 @@
 
 **Fix:** Nodes and proxies send the header at once. The proxy also asks for a heartbeat byte per round without a line, and removes it, so that its timeout measures progress. Heartbeats for every caller were rejected: a blank line breaks the released Go client.
 
-**Cost:** An intermediary that has passed the header on cannot repeat the export, so a node that dies before the first line cuts it. Withholding the header is the bug above.
+**Cost:** An intermediary that has passed the header on cannot repeat the export, so a node that dies before the first line cuts it. Withholding the header is the bug above. `TestKnownBugExportIsNotRepeatedIfItsNodeDiesBeforeTheFirstLine` shows that at the proxy.
 
 **Second fix:** The body was still silent for the caller, so a gap between two matches cut the export at a balancer's timeout or the command's `--timeout`. The Go client now asks for the heartbeats too,
 the proxy passes them on to a caller that asks, and each restarts the command's timeout. A plain HTTP caller gets none, so a balancer can still cut its export (`TestKnownBugPlainExportIsSilentBetweenMatches`).

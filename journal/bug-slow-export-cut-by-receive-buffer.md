@@ -16,5 +16,6 @@ A longer timeout at the node was rejected on paper: it would have to cover a buf
 Three exports of 60,000 grants on loopback had 9 drops and took 0.43 to 0.73 s; three afterwards had none and took 0.40 to 0.47 s. No test checks the drops, which depend on timing.
 
 **Still open.** nginx's TCP passthrough, [filtered exports](bug-nginx-withholds-filtered-export.md), and the part of an export beyond 1 GiB, keep the large buffer.
+No test shows that: it takes the node's fixed timeout of 2 minutes, and a stub with a shorter one would depend on the kernel's tuning of that buffer.
 
 **Tests.** `TestExportConnectionHasFixedReceiveBuffer`, `TestNginxDrainsExportAndReportsItsTruncation`. On real processes, all 32 slow readers got their 150,000 lines.
