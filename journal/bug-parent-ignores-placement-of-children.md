@@ -52,9 +52,4 @@ A third model compared those repairs with the code before this fix, on nine real
 With no, some or all sections placed, in two or three levels, that site sold within 6% as much, or more: 4,800 units instead of 4,000 in a cut before the first sale. Every audit balanced.
 After that site's recovery and settlement, four parents had their children's shares again. Where half the sections had first sold out in another site, the results varied too much to compare: 804 to 1,134 units, against 896 to 2,002.
 
-Three cases stay open. No repair was attempted.
-
-- **A raise of the parent** is shared equally, so the site had 13,600 of the parent and 19,200 of its children. The import's derived weights had covered that (`TestKnownBugRaiseOfAParentIgnoresItsPlacedChild`). A change of the known limit could start rounds.
-- **A creation's weights** of the parent end when any placed child is deleted or returns to automatic placement, which is new. The site fell from 9,600 units of the parent to 4,000, and sold 4,000 of 4,580
-  (`TestKnownBugDeletionOfAPlacedChildEndsTheCreationWeightsOfItsParent`). Those weights are not stored.
-- **An added site** got 9,600 units of children that were placed there, and none of their older parent, as before this fix. That has no test.
+It found three further bugs, which have their own entries: [a raise](bug-raise-of-parent-ignores-placed-children.md), [a creation's weights](bug-placed-child-ends-creation-weights.md) and [an added site](bug-added-site-gets-no-parent.md).

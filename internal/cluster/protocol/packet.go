@@ -248,6 +248,8 @@ type PlacementMessage struct {
 	HasAutomaticChild bool
 	// HasSurplus is set in the origin's queries after a settlement has freed units. The receiver then runs rounds too.
 	HasSurplus bool
+	// CreationWeights is set by the origin, if the pool was created with site weights.
+	CreationWeights []int64
 }
 
 // UnitClaim is the units of one pool that a shard's waiting requests of one rank need: see spec/priority.md.

@@ -2335,8 +2335,8 @@ func (z PlacementKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PlacementMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendInt64(o, z.PlacedAtMillis)
@@ -2349,6 +2349,10 @@ func (z *PlacementMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.EchoedTotalDemandUnits)
 	o = msgp.AppendBool(o, z.HasAutomaticChild)
 	o = msgp.AppendBool(o, z.HasSurplus)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CreationWeights)))
+	for za0001 := range z.CreationWeights {
+		o = msgp.AppendInt64(o, z.CreationWeights[za0001])
+	}
 	return
 }
 
@@ -2461,6 +2465,31 @@ func (z *PlacementMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreationWeights")
+			return
+		}
+		if zb0003 > z578d7aaclimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.CreationWeights) >= int(zb0003) {
+			z.CreationWeights = (z.CreationWeights)[:zb0003]
+		} else {
+			z.CreationWeights = make([]int64, zb0003)
+		}
+		for za0001 := range z.CreationWeights {
+			z.CreationWeights[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreationWeights", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2475,7 +2504,7 @@ func (z *PlacementMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PlacementMessage) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint64Size + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint64Size + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.CreationWeights) * (msgp.Int64Size))
 	return
 }
 

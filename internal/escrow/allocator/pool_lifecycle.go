@@ -43,6 +43,7 @@ func (lifecycle *poolLifecycle) executeCreate(current *call) {
 		pool.rights.Account.SaveLimitRecord()
 		pool.rights.Account.SaveCreationEvent()
 		pool.rights.Account.MarkAsLaterPool()
+		pool.rights.Account.SetCreationWeights(query.SiteWeights)
 		pool.rights.Distribute(request.Quantity, query.SiteWeights)
 		lifecycle.ledger.SaveResult(current.caller, ledger.Result{Code: protocol.CodeOK})
 	case pool.rights.Account.IsDeleted():

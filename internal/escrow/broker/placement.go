@@ -62,7 +62,9 @@ type roundState struct {
 	// minEndTime keeps those rounds from ending while a descendant's call is on its way to other shards.
 	minEndTime time.Duration
 	// hasEqualPrior makes those rounds disregard the current distribution, as a return to automatic placement requires.
-	hasEqualPrior bool
+	// They assume equal shares instead, or the origin's latest creationWeights.
+	hasEqualPrior   bool
+	creationWeights []int64
 	// hasAutomaticChild is the origin's latest PlacementMessage.HasAutomaticChild.
 	hasAutomaticChild bool
 	// hasSurplus is set at the origin from a settlement's surplus until the end of the rounds that follow it.
@@ -88,6 +90,14 @@ func (placement *placement) takeNewDemand(now time.Duration) float64 {
 	units := min(placement.newUnits, placement.demand.GetUnits(now))
 	placement.newUnits, placement.nextRoundAt = 0, retry.Align(now+roundInterval)
 	return units
+}
+
+// getPriorWeights returns the creation's weights, until the pool's own placement call has superseded them.
+func (placement *placement) getPriorWeights() []int64 {
+	if placement.placedAtMillis != 0 {
+		return nil
+	}
+	return placement.rounds.creationWeights
 }
 
 // limitLowWater keeps a site's prefetch from taking back the units that a round has moved.
@@ -259,7 +269,7 @@ func (pool *Pool) finishRound(now time.Duration) {
 		shares.setPlacedUnits(pool.Account.GetKnownLimit(), pool.Account.ListPlacedDescendants(), rounds.hasAutomaticChild)
 		pool.announceToEmptySites(shares)
 		shares.addOlderDemand()
-		shares.setTargetsByDemand(followsCall && rounds.hasEqualPrior)
+		shares.setTargetsByDemand(followsCall && rounds.hasEqualPrior, placement.getPriorWeights())
 	}
 	rounds.countCallRound(now, shares)
 	pool.Account.SetCallRounds(rounds.remainingCallRounds > 0)
@@ -338,9 +348,11 @@ func (pool *Pool) mergeSiteDemand(now time.Duration, from topology.ShardID, mess
 	site := &pool.getRounds().sites[from.GetSiteIndex()]
 	site.demand.RaiseUnits(now, message.DemandUnits, message.TotalDemandUnits)
 	pool.placement.demand.RaiseUnits(now, message.EchoedDemandUnits, message.EchoedTotalDemandUnits)
-	if rounds := pool.placement.rounds; message.HasAutomaticChild != rounds.hasAutomaticChild && from == pool.tree.Cluster.GetOrigin(pool.name) {
-		rounds.hasAutomaticChild = message.HasAutomaticChild
-		pool.FollowChildren(now)
+	if rounds := pool.placement.rounds; from == pool.tree.Cluster.GetOrigin(pool.name) {
+		if rounds.creationWeights = message.CreationWeights; message.HasAutomaticChild != rounds.hasAutomaticChild {
+			rounds.hasAutomaticChild = message.HasAutomaticChild
+			pool.FollowChildren(now)
+		}
 	}
 	return site
 }
@@ -350,9 +362,9 @@ func (pool *Pool) sendSiteDemand(now time.Duration, to topology.ShardID, message
 	own, echoed := &pool.placement.demand, &pool.placement.rounds.sites[to.GetSiteIndex()].demand
 	message.DemandUnits, message.TotalDemandUnits = own.GetUnits(now), own.GetTotalUnits()
 	message.EchoedDemandUnits, message.EchoedTotalDemandUnits = echoed.GetUnits(now), echoed.GetTotalUnits()
-	if pool.tree.Cluster.GetOrigin(pool.name) == pool.tree.Shard {
-		message.HasAutomaticChild = pool.hasAutomaticChild()
-		pool.placement.rounds.hasAutomaticChild = message.HasAutomaticChild
+	if pool.tree.Cluster.GetOrigin(pool.name) == pool.tree.Shard && pool.Account != nil {
+		message.HasAutomaticChild, message.CreationWeights = pool.hasAutomaticChild(), pool.Account.GetRow().CreationWeights
+		pool.placement.rounds.hasAutomaticChild, pool.placement.rounds.creationWeights = message.HasAutomaticChild, message.CreationWeights
 	}
 	pool.sendPlacement(to, message)
 }

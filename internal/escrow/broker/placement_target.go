@@ -2,6 +2,7 @@ package broker
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/escrow/rate"
@@ -87,12 +88,27 @@ func (shares siteShares) addOlderDemand() {
 }
 
 // setTargetsByDemand takes the current distribution as its prior, which preserves a creation's weights until demand
-// contradicts them. One standard deviation in the other sites' favour keeps noise from moving units.
-func (shares siteShares) setTargetsByDemand(hasEqualPrior bool) {
-	equalShare := shares.sumUnplacedUnits() / float64(len(shares))
+// contradicts them. One standard deviation in the other sites' favour keeps noise from moving units. With hasEqualPrior, the prior
+// is priorWeights instead, which are equal if empty.
+func (shares siteShares) setTargetsByDemand(hasEqualPrior bool, priorWeights []int64) {
+	unplacedUnits, totalWeight := shares.sumUnplacedUnits(), 0.0
+	for _, share := range shares {
+		totalWeight += float64(getSiteWeight(priorWeights, share.siteIndex))
+	}
+	equalShare := unplacedUnits / float64(len(shares))
+	getPriorUnits := func(share siteShare) float64 {
+		return unplacedUnits * float64(getSiteWeight(priorWeights, share.siteIndex)) / max(1, totalWeight)
+	}
+	// Demand that would not have started a first round does not override a creation's weights.
+	ignoresDemand := len(priorWeights) > 0 && !slices.ContainsFunc(shares, func(share siteShare) bool {
+		return share.demandUnits >= max(minRoundUnits, firstRoundFraction*getPriorUnits(share))
+	})
 	shares.divideUnits(func(share siteShare) float64 {
+		if hasEqualPrior && ignoresDemand {
+			return getPriorUnits(share)
+		}
 		if hasEqualPrior {
-			return share.demandUnits + priorFraction*equalShare
+			return share.demandUnits + priorFraction*getPriorUnits(share)
 		}
 		deviation := math.Sqrt(noiseUnits * (share.demandUnits + noiseUnits))
 		if share.siteIndex == shares[0].siteIndex {

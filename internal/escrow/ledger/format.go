@@ -182,6 +182,8 @@ type PoolRow struct {
 	// from each site after a donation. HasCallRounds is set until the rounds of a placement call have ended.
 	RestoreUnits  int64
 	HasCallRounds bool
+	// CreationWeights is a hint at the origin: the site weights of the first distribution, if it had any. It is never modified.
+	CreationWeights []int64
 }
 
 // DeletionRow tracks what the deleted pools of a shard leave to be freed.

@@ -1891,8 +1891,8 @@ func (z *PartialReturn) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendInt64(o, z.Limit)
 	o = msgp.AppendInt64(o, z.Allocated)
@@ -1930,6 +1930,10 @@ func (z *PoolRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.RetiredCount)
 	o = msgp.AppendInt64(o, z.RestoreUnits)
 	o = msgp.AppendBool(o, z.HasCallRounds)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CreationWeights)))
+	for za0003 := range z.CreationWeights {
+		o = msgp.AppendInt64(o, z.CreationWeights[za0003])
+	}
 	return
 }
 
@@ -2202,6 +2206,31 @@ func (z *PoolRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreationWeights")
+			return
+		}
+		if zb0007 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.CreationWeights) >= int(zb0007) {
+			z.CreationWeights = (z.CreationWeights)[:zb0007]
+		} else {
+			z.CreationWeights = make([]int64, zb0007)
+		}
+		for za0003 := range z.CreationWeights {
+			z.CreationWeights[za0003], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreationWeights", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2220,7 +2249,7 @@ func (z *PoolRow) Msgsize() (s int) {
 	for za0002 := range z.IncludedDecreases {
 		s += z.IncludedDecreases[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.CreationWeights) * (msgp.Int64Size))
 	return
 }
 

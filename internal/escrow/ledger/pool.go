@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
@@ -128,6 +129,11 @@ func (pool *Pool) SetCallRounds(hasCallRounds bool) {
 	if pool.row.HasCallRounds != hasCallRounds && !pool.row.IsDeleted {
 		pool.editRow().HasCallRounds = hasCallRounds
 	}
+}
+
+// SetCreationWeights saves a copy of weights as PoolRow.CreationWeights.
+func (pool *Pool) SetCreationWeights(weights []int64) {
+	pool.editRow().CreationWeights = slices.Clone(weights)
 }
 
 // addFree is the only guard that conservation needs at run time.

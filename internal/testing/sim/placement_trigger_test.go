@@ -312,22 +312,59 @@ func TestParentReturnsToEqualSharesAfterTheDeletionOfItsPlacedChild(t *testing.T
 	})
 }
 
-func TestKnownBugDeletionOfAPlacedChildEndsTheCreationWeightsOfItsParent(t *testing.T) {
+// newWeightedParentScenario creates the pool and its child "automatic" with 80% in site 1. The child "placed" has 100 units in site 0.
+func newWeightedParentScenario(t *testing.T, limit int64) *scenario {
+	scenario, siteWeights := newEmptyScenario(t, Config{ShardCounts: []int{3, 3, 3}}), []int64{1, 8, 1}
+	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{
+		Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: limit, Query: &protocol.Query{SiteWeights: siteWeights},
+	})
+	sibling := makeChild("automatic", showPool, limit-100)
+	sibling.Query.SiteWeights = siteWeights
+	scenario.expectCode(protocol.CodeOK, 0, sibling)
+	scenario.expectCode(protocol.CodeOK, 0, makeChild("placed", showPool, 100))
+	scenario.placeChild("placed", "placement", 1)
+	return scenario
+}
+
+func TestDeletionOfAPlacedChildKeepsTheCreationWeightsOfItsParent(t *testing.T) {
+	t.Parallel()
+	scenario := newWeightedParentScenario(t, 6000)
+	scenario.expectCode(protocol.CodeOK, 0, makePoolDeletion("placed", "deletion", false))
+	scenario.RunFor(placementTimeout)
+	scenario.expectGrantInCut(1, "automatic", 4000)
+	scenario.finish()
+}
+
+func TestParentKeepsItsCreationWeightsUntilItsOwnPlacementCall(t *testing.T) {
+	t.Parallel()
+	scenario := newWeightedParentScenario(t, 6000)
+	scenario.placeChild("placed", "second")
+	scenario.expectSitePercents(10, 80, 10)
+	scenario.placeChild(showPool, "own")
+	scenario.expectSitePercents(33, 33, 33)
+	scenario.finish()
+}
+
+// See journal/bug-placed-child-ends-creation-weights.md.
+func TestKnownBugRecoveredOriginLacksTheCreationWeightsOfAParent(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "rights_unreachable", func(t *testing.T) {
-		scenario, siteWeights := newEmptyScenario(t, Config{ShardCounts: []int{3, 3, 3}}), []int64{1, 8, 1}
-		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{
-			Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 6000, Query: &protocol.Query{SiteWeights: siteWeights},
-		})
-		sibling := makeChild("automatic", showPool, 5900)
-		sibling.Query.SiteWeights = siteWeights
-		scenario.expectCode(protocol.CodeOK, 0, sibling)
-		scenario.expectCode(protocol.CodeOK, 0, makeChild("placed", showPool, 100))
-		scenario.placeChild("placed", "placement", 1)
-		scenario.expectCode(protocol.CodeOK, 0, makePoolDeletion("placed", "deletion", false))
-		scenario.RunFor(placementTimeout)
+		scenario := newWeightedParentScenario(t, 6000)
+		scenario.replaceSite(scenario.cluster.GetOrigin(showPool).GetSiteIndex())
+		scenario.settleFromHistory()
+		scenario.placeChild("placed", "second")
 		scenario.expectGrantInCut(1, "automatic", 4000)
 	})
+}
+
+// The order counts as a demand of 234 units, which is below a first round's 375.
+func TestLargeRequestBesideAPlacedChildKeepsTheCreationWeightsOfItsParent(t *testing.T) {
+	t.Parallel()
+	scenario := newWeightedParentScenario(t, 60000)
+	scenario.expectCode(protocol.CodeOK, 2, makePoolGrant(scenario.MakeID(2), "automatic", 7000))
+	scenario.RunFor(2 * placementTimeout)
+	scenario.expectSitePercents(10, 80, 10)
+	scenario.finish()
 }
 
 func TestRaiseOfAParentFollowsItsPlacedChild(t *testing.T) {
