@@ -18,7 +18,7 @@ On real processes, with two sites of three nodes and 11 MiB free in one, 3,633 c
 **Still open.** A creation must succeed during a cut, and no notice crosses one, so those pools arrive after the heal at any space level. So do the creations of the second before a first notice.
 Other programs' files can take the reserve too. Preallocating it would not help: a node must free such a file before it can use the space, which the other program then takes.
 
-**Tests.** `TestPoolsOfAnotherSiteDoNotUseTheDiskReserve` fails without the fix. `TestKnownBugPoolsCreatedDuringACutUseTheDiskReserve` is expected to fail.
+**Tests.** `TestPoolsOfAnotherSiteDoNotUseTheDiskReserve` and `TestFirstCreditIsNotSpreadToMembersWithLowDiskSpace` fail without the fix. `TestKnownBugPoolsCreatedDuringACutUseTheDiskReserve` is expected to fail.
 
 **Review.** A second model ran two sites of real processes. Creations from the other site succeeded 3.2 s after the full site was cut off, paused or killed, and 4 s after its disks had grown. Replays and holds were unaffected, and a refused import completed when repeated.
 With `121a5fa5` on some nodes, and after a rollback, no node failed; an origin on that release does not refuse. A refused child stays registered at its parent, like any interrupted creation. By reading, a settlement's creations bypass the check.

@@ -55,6 +55,22 @@ func TestFirstCreditIsNotSpreadWhileARequestNeedsIt(t *testing.T) {
 	}
 }
 
+func TestFirstCreditIsNotSpreadToMembersWithLowDiskSpace(t *testing.T) {
+	// A suspected member would get an offer instead of a transfer, which stores the pool too.
+	respondingMember, suspectedMember := escrowtest.GetShardID(1, 1), escrowtest.GetShardID(1, 2)
+	shard, pool := newTestPool(escrowtest.GetShardID(1, 0))
+	shard.LowSpacePeers, shard.Suspected[suspectedMember] = map[topology.ShardID]bool{respondingMember: true, suspectedMember: true}, true
+	receiveTransfer(t, pool, 0, escrowtest.GetShardID(0, 0), 1600)
+	pool.Advance(0, Need{}, noHints)
+	for _, member := range pool.tree.ListSitePeers() {
+		_, durable := shard.TakeMessages(member)
+		transferCount, sentUnits := len(durable.Transfers), pool.Account.GetTotals(member).Sent
+		if isSpaceLow := shard.LowSpacePeers[member]; isSpaceLow && transferCount > 0 || !isSpaceLow && sentUnits != 100 {
+			t.Errorf("member=%d isSpaceLow=%t: transferCount=%d sentUnits=%d, expected no transfer with low space, and otherwise 100 units", member, isSpaceLow, transferCount, sentUnits)
+		}
+	}
+}
+
 func TestRefillFollowsTheMembersShareOfTheRate(t *testing.T) {
 	_, pool := newTestPool(escrowtest.GetShardID(1, 0))
 	receiveTransfer(t, pool, 0, escrowtest.GetShardID(2, 0), 800)

@@ -22,6 +22,8 @@ type Shard struct {
 	Account *ledger.Pool
 	// Suspected holds the peers that are suspected, but not yet unreachable.
 	Suspected map[topology.ShardID]bool
+	// LowSpacePeers holds the peers that have reported low disk space.
+	LowSpacePeers map[topology.ShardID]bool
 	// HasQueuedMessages keeps ConfirmDelivery from confirming any message.
 	HasQueuedMessages bool
 	// NeedsNewEntry is set from RequireNewEntry until Commit.
@@ -111,7 +113,7 @@ func (shard *Shard) IsSuspected(peer topology.ShardID) bool { return shard.Suspe
 func (shard *Shard) HasResponded(peer topology.ShardID) bool { return !shard.Suspected[peer] }
 
 // IsSpaceLow implements protocol.FailureDetector.
-func (shard *Shard) IsSpaceLow(topology.ShardID) bool { return false }
+func (shard *Shard) IsSpaceLow(peer topology.ShardID) bool { return shard.LowSpacePeers[peer] }
 
 // GetLeaderTerm implements protocol.Peers.
 func (*Shard) GetLeaderTerm(topology.ShardID) uint64 { return 1 }
