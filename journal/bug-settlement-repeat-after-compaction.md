@@ -23,3 +23,14 @@ Cost: such a repeat no longer names a call without a pool whose grant is missing
 ## Review
 
 A model read the fix and found no fault. It did not run an interrupted settlement on real processes.
+
+## A loss, and a simpler fix
+
+Another model then interrupted a settlement between two import requests on real processes, and repeated it after `event_retention`. The first request had saved the pool's tombstone, and the compaction dropped the inherited records of all its ids.
+The repeat saw no earlier use of the remaining ids, and applied the deleted orders' releases to the later orders with those ids: 1,653 of 2,500 confirmed orders lost a unit.
+
+A frozen shard now frees no pool, so every run finds the same records. That replaces the exception above. A pool that a leader of `121a5fa5` has freed since the recovery counts as compacted, which makes such a line ambiguous.
+
+Cost: a recovered shard keeps the space of deleted pools until its settlement.
+
+Test: `TestRepeatedSettlementKeepsAnErasedReleaseFromAReusedID`.

@@ -189,10 +189,8 @@ type RecoveryPool struct {
 	LimitVersion               uint64
 	OverdraftSites             SiteSet
 	Sale                       *Sale
-	// CompactedPurgeMillis is the Unix time of a purge that a frozen shard has inherited, if the pool's records may be gone since.
+	// CompactedPurgeMillis is the Unix time of the purge at a frozen shard, if the pool's records may be gone since.
 	CompactedPurgeMillis int64
-	// HasCompactedLaterPurge says the same of a purge since the recovery, as by an interrupted settlement.
-	HasCompactedLaterPurge bool
 }
 
 // Settlement is what a shard must know of a pool before it, or any other, is activated.

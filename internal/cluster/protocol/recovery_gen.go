@@ -1134,8 +1134,8 @@ func (z RecoveryPhase) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryPool) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendBool(o, z.IsDeleted)
@@ -1155,7 +1155,6 @@ func (z *RecoveryPool) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.CompactedPurgeMillis)
-	o = msgp.AppendBool(o, z.HasCompactedLaterPurge)
 	return
 }
 
@@ -1271,14 +1270,6 @@ func (z *RecoveryPool) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasCompactedLaterPurge, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasCompactedLaterPurge")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1299,7 +1290,7 @@ func (z *RecoveryPool) Msgsize() (s int) {
 	} else {
 		s += z.Sale.Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize
+	s += msgp.Int64Size
 	return
 }
 

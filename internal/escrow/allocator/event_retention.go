@@ -13,9 +13,10 @@ func (leader *leader) freeDuePools() {
 	}
 }
 
+// getRetentionDeadline is Never at a frozen shard, because a settlement assigns its lines by the records of deleted pools.
 func (leader *leader) getRetentionDeadline() time.Duration {
 	purgedAtMillis, found := leader.ledger.GetOldestPurgeTime()
-	if !found || !leader.outbox.hasRoom(maxExpiryBacklog) {
+	if !found || leader.ledger.IsFrozen() || !leader.outbox.hasRoom(maxExpiryBacklog) {
 		return deadline.Never
 	}
 	age := leader.getShardTime() - time.Duration(purgedAtMillis)*time.Millisecond

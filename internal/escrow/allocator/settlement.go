@@ -120,7 +120,9 @@ func (settler *settler) readPools(cursor string, report *protocol.RecoveryReport
 			part.LacksCreation = !hasCreation && !settler.recordError(err)
 		}
 		if settler.ledger.IsFrozen() && row.IsDeleted {
-			settler.recordError(settler.ledger.DescribeCompactedPurge(&part, settler.Cluster.EventRetention))
+			var err error
+			part.CompactedPurgeMillis, err = account.GetCompactedPurgeTime(settler.Cluster.EventRetention)
+			settler.recordError(err)
 		}
 		report.Pools = append(report.Pools, part)
 	}

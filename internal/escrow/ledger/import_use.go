@@ -76,17 +76,17 @@ func (current *importer) saveLostEventMarkers() error {
 	return nil
 }
 
-// DescribeCompactedPurge reports in part a purge of its pool whose event retention has ended.
-func (ledger *Ledger) DescribeCompactedPurge(part *protocol.RecoveryPool, retention time.Duration) error {
-	switch header, _, found, err := ledger.readRecord(purgeRecordPrefix + part.Pool); {
-	case err != nil || !found || header.timeMillis+retention.Milliseconds() > ledger.wallMillis:
-		return err
-	case header.timeMillis < cmp.Or(ledger.identity.StartedAtMillis, math.MaxInt64):
-		part.CompactedPurgeMillis = header.timeMillis
-	default:
-		part.HasCompactedLaterPurge = true
+// GetCompactedPurgeTime returns the Unix time of the purge of a pool whose records may be gone, or else 0. Only a leader of an
+// earlier release frees a pool at a frozen shard.
+func (pool *Pool) GetCompactedPurgeTime(retention time.Duration) (timeMillis int64, err error) {
+	ledger := pool.ledger
+	header, _, _, err := ledger.readRecord(purgeRecordPrefix + pool.Name)
+	isInherited := header.timeMillis < cmp.Or(ledger.identity.StartedAtMillis, math.MaxInt64)
+	isFreed := pool.row.IsPurged && pool.row.PurgeGeneration <= ledger.deletions.FreedGeneration
+	if isFreed || isInherited && header.timeMillis+retention.Milliseconds() <= ledger.wallMillis {
+		timeMillis = header.timeMillis
 	}
-	return nil
+	return timeMillis, err
 }
 
 func (current *importer) probeUses() (err error) {

@@ -17,13 +17,10 @@ type shardDeletions struct {
 	// lineNumbers are those of their deletions, in ascending order. hasUnlistedPool says that one in the file's period has no line.
 	lineNumbers     []int
 	hasUnlistedPool bool
-	// hasCompactedLaterPurge says that records which an interrupted settlement had found may be gone.
-	hasCompactedLaterPurge bool
 }
 
 func (s *settlement) addTombstone(shard topology.ShardID, part *protocol.RecoveryPool) {
 	s.deletions[shard] = cmp.Or(s.deletions[shard], &shardDeletions{compactedPools: map[string]int64{}})
-	s.deletions[shard].hasCompactedLaterPurge = s.deletions[shard].hasCompactedLaterPurge || part.HasCompactedLaterPurge
 	if part.CompactedPurgeMillis != 0 {
 		s.deletions[shard].compactedPools[part.Pool] = part.CompactedPurgeMillis
 	}

@@ -216,14 +216,14 @@ func isUncertainAddition(call *RecordedCall) bool {
 func (trace *useTrace) mayBeOfCompactedUse(call *RecordedCall) bool {
 	deletions, named := trace.deletions[trace.home], listPoolNames(call.Request.ListItems())
 	switch {
-	case deletions == nil || len(deletions.compactedPools) == 0 && !deletions.hasCompactedLaterPurge || call.Request.Operation == protocol.OperationCancel:
+	case deletions == nil || len(deletions.compactedPools) == 0 || call.Request.Operation == protocol.OperationCancel:
 		return false
 	case !call.IsSuccess():
 		return true
 	case len(named) > 0:
 		return !trace.hasLivePool(trace.addAncestors(named))
 	default:
-		return call.Request.Operation == protocol.OperationRelease || deletions.hasCompactedLaterPurge || deletions.mayHaveCompactedBetween(call.LineNumber, math.MaxInt)
+		return call.Request.Operation == protocol.OperationRelease || deletions.mayHaveCompactedBetween(call.LineNumber, math.MaxInt)
 	}
 }
 
