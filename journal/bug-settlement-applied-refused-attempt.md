@@ -26,8 +26,9 @@ Such a replay also proved a deletion that had no response at all. A `pool_not_fo
 If the first one precedes the file, only a shard can tell. The command therefore asks the id's home, or the origin for an open, close, schedule or placement, and ignores a refusal that is saved there for a pool without a tombstone.
 A true proof can be ignored too, if that shard has the refusal but no tombstone. The pool then exists until the deletion's repeat.
 
-**Still open:** a deletion with an `Idempotency-Key` from before the pool's creation replays its `pool_not_found` too. A line has no key, so it equals that of a retry whose first attempt has deleted the pool.
-A fix needs the key in the line. That has not been attempted.
+A deletion with an `Idempotency-Key` from before the pool's creation replays its `pool_not_found` too. A line has no key, so it equals that of a retry whose first attempt has deleted the pool.
+The origin's scan for raises now also reports the pools with such a saved refusal, including those that `121a5fa5` has saved. A lost one precedes the pool's creation in the file. For these pools, a deletion's own `pool_not_found` proves nothing.
+So a deletion that did succeed can remain to be repeated, as with `121a5fa5`.
 
 The first version dropped a refused grant's attempt in every case. A model that reviewed it showed that the attempt can have succeeded before its pool's deletion. Without its line, that order's release was applied to
 the id's next order. A decision's attempt now stays if all its pools can have been deleted.
@@ -36,7 +37,7 @@ Cost: one more request for the ids that have an unanswered grant. If restricted 
 
 ## Test
 
-`TestSettlementSkipsAnAttemptWhoseRetryTookNoUnits`, `TestSettlementSkipsAnUnansweredGrantOfADecidedID`, `TestSettlementSkipsARefusedCreation`, `TestReplayedNotFoundProvesNoRefusedDeletion`, `TestReplayedNotFoundProvesNoUnansweredDeletion`, `TestSavedNotFoundProvesNoDeletion`, `TestKnownBugReplayOfARefusedDeletionProvesAnother`, `TestSettlementSkipsAnUnansweredRemovalThatAnotherScopeMayHaveSent`, `TestRefusedRetryAfterADeletionKeepsTheAttemptsUse`, `TestRecordedRefusalHoldsForAllAttempts`, `TestSettlementReproducesRandomOrdersWithRetries`.
+`TestSettlementSkipsAnAttemptWhoseRetryTookNoUnits`, `TestSettlementSkipsAnUnansweredGrantOfADecidedID`, `TestSettlementSkipsARefusedCreation`, `TestReplayedNotFoundProvesNoRefusedDeletion`, `TestReplayedNotFoundProvesNoUnansweredDeletion`, `TestSavedNotFoundProvesNoDeletion`, `TestReplayOfARefusedDeletionProvesNoOtherDeletion`, `TestSettlementSkipsAnUnansweredRemovalThatAnotherScopeMayHaveSent`, `TestRefusedRetryAfterADeletionKeepsTheAttemptsUse`, `TestRecordedRefusalHoldsForAllAttempts`, `TestSettlementReproducesRandomOrdersWithRetries`.
 
 ## Review
 

@@ -153,6 +153,8 @@ type RecoveryReport struct {
 	Data *NodeData
 	// ClusterVersion accompanies Logs. It is 0 at an earlier build.
 	ClusterVersion Version
+	// EarlyDeletionPools accompanies Raises. Each has a saved CodePoolNotFound of a deletion with a key, from before its creation.
+	EarlyDeletionPools []string
 }
 
 // NodeData describes what a node has of the current incarnations.

@@ -1297,8 +1297,8 @@ func (z *RecoveryPool) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendString(o, z.Problem)
 	o = msgp.AppendBool(o, z.IsFinal)
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
@@ -1391,6 +1391,10 @@ func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlyDeletionPools)))
+	for za0009 := range z.EarlyDeletionPools {
+		o = msgp.AppendString(o, z.EarlyDeletionPools[za0009])
+	}
 	return
 }
 
@@ -1785,6 +1789,31 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0015 uint32
+		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlyDeletionPools")
+			return
+		}
+		if zb0015 > z5bbecee9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.EarlyDeletionPools) >= int(zb0015) {
+			z.EarlyDeletionPools = (z.EarlyDeletionPools)[:zb0015]
+		} else {
+			z.EarlyDeletionPools = make([]string, zb0015)
+		}
+		for za0009 := range z.EarlyDeletionPools {
+			z.EarlyDeletionPools[za0009], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlyDeletionPools", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1839,7 +1868,10 @@ func (z *RecoveryReport) Msgsize() (s int) {
 	} else {
 		s += z.Data.Msgsize()
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0009 := range z.EarlyDeletionPools {
+		s += msgp.StringPrefixSize + len(z.EarlyDeletionPools[za0009])
+	}
 	return
 }
 

@@ -3,9 +3,11 @@ package disaster
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
@@ -94,6 +96,37 @@ func (s *settlement) omitSavedNotFound() error {
 	}
 	s.options.Calls = slices.DeleteFunc(s.options.Calls, func(call RecordedCall) bool { return mayBeReplay[call.LineNumber] })
 	return nil
+}
+
+// isNotFoundDeletion reports whether pool_not_found is the response to a deletion itself.
+func isNotFoundDeletion(call *RecordedCall) bool {
+	return call.Request.Operation == protocol.OperationDeletePool && call.RefusedRequest == nil && call.Response != nil && call.Response.Code == protocol.CodePoolNotFound
+}
+
+// omitReplayedDeletions is omitSavedNotFound for deletions. A line has no Idempotency-Key, so each pool_not_found can be a replay
+// once any deletion has preceded the pool's creation, in the file or in the records of its frozen origin.
+func (s *settlement) omitReplayedDeletions() error {
+	isAttempted, isCreated, hasEarlyDeletion, origins := map[string]bool{}, map[string]bool{}, map[string]bool{}, map[topology.ShardID]bool{}
+	for _, call := range s.options.Calls {
+		switch operation, pool := call.Request.Operation, call.Request.Pool; {
+		case operation == protocol.OperationCreatePool && !isCreated[pool]:
+			isCreated[pool], hasEarlyDeletion[pool] = call.IsSuccess(), isAttempted[pool]
+		case isNotFoundDeletion(&call) || operation == protocol.OperationDeletePool && call.IsUncertain():
+			if origin := s.Cluster.GetOrigin(pool); isAttempted[pool] && s.isFrozen(origin) {
+				origins[origin] = true
+			}
+			isAttempted[pool] = true
+		}
+	}
+	err := s.runTasks(makeTasks(slices.Sorted(maps.Keys(origins)), protocol.RecoveryStepListRaises, func(current *task, report *protocol.RecoveryReport) error {
+		for _, pool := range report.EarlyDeletionPools {
+			hasEarlyDeletion[pool] = true
+		}
+		current.requestNextPage(protocol.RecoveryStepListRaises, report)
+		return nil
+	}))
+	s.options.Calls = slices.DeleteFunc(s.options.Calls, func(call RecordedCall) bool { return isNotFoundDeletion(&call) && hasEarlyDeletion[call.Request.Pool] })
+	return err
 }
 
 // isLastingDecision reports whether call's record would still exist. Otherwise call can have succeeded before a deletion and

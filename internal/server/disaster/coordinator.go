@@ -88,6 +88,8 @@ func (c *Coordinator) makeCall(current *task) Call {
 	if request.Step == protocol.RecoveryStepVerifiedImport || request.Step == protocol.RecoveryStepSeal {
 		request.ImportVersion, nodes = protocol.ImportVersion, slices.DeleteFunc(nodes, c.hasOtherImportVersion)
 		request.EarliestWallMillis = c.getEarliestWallMillis()
+	} else if request.Step == protocol.RecoveryStepListRaises { // A node of an earlier release would drop EarlyDeletionPools.
+		nodes = slices.DeleteFunc(nodes, c.hasOtherImportVersion)
 	}
 	firstIndex, _ := slices.BinarySearch(nodes, c.Cluster.GetPreferredLeader(current.shard))
 	return Call{nodes[(firstIndex+current.failureCount)%len(nodes)], protocol.Request{Operation: protocol.OperationRecoverShard, Query: query}}

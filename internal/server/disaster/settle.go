@@ -210,6 +210,9 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 	if err := s.omitSavedNotFound(); err != nil {
 		return nil, err
 	}
+	if err := s.omitReplayedDeletions(); err != nil {
+		return nil, err
+	}
 	if err := s.pollShards(); err != nil {
 		return nil, err
 	}

@@ -99,24 +99,3 @@ func TestKnownBugRestoreReusesTheNumberOfTheSeventeenthLostRecovery(t *testing.T
 		scenario.require(number > lostNumber, "recoveryNumber=%d, expected a number above lostNumber=%d", number, lostNumber)
 	})
 }
-
-// See journal/bug-settlement-applied-refused-attempt.md.
-func TestKnownBugReplayOfARefusedDeletionProvesAnother(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "has been deleted", func(t *testing.T) {
-		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
-		early, order := makeForcedDeletion("friday"), makePoolGrant(scenario.MakeID(0), "friday", 2)
-		early.Query.DeletionKey = "early"
-		scenario.expectCode(protocol.CodePoolNotFound, 0, early)
-		scenario.createPoolAt(0, "friday", 10)
-		scenario.recordWrite(0, order)
-		scenario.RunFor(witnessDelay)
-		deletion := protocol.Request{Operation: protocol.OperationDeletePool, Pool: "friday"}
-		scenario.expectCode(protocol.CodePoolNotFound, 0, early)
-		replay := scenario.parseNotFoundLine(`"op":"delete"`)
-		scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
-		scenario.settle(makeFile(makeUnansweredCall(deletion), replay))
-		read := scenario.Execute(0, protocol.Request{Operation: protocol.OperationGetGrant, ID: order.ID})
-		scenario.require(read.Response.Code == protocol.CodeOK, "the order has been deleted: %v", read)
-	})
-}

@@ -56,3 +56,44 @@ func TestSavedNotFoundProvesNoDeletion(t *testing.T) {
 		}
 	}
 }
+
+// A line has no Idempotency-Key, so the replay of an early refusal equals the response to the retry of a success.
+func TestReplayOfARefusedDeletionProvesNoOtherDeletion(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"inherited_refusal", "lost_refusal", "lost_attempt", "refusal_of_another_pool", "refusal_without_key"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+			scenario.RunFor(witnessDelay)
+			restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+			early, order := makeForcedDeletion("friday"), makePoolGrant(scenario.MakeID(0), "friday", 2)
+			deletion := protocol.Request{Operation: protocol.OperationDeletePool, Pool: "friday"}
+			notFound, expectedCode := scenario.parseNotFoundLine(`"op":"delete"`), protocol.CodeOK
+			var lines []disaster.RecordedCall
+			switch early.Query.DeletionKey = "early"; name {
+			case "lost_refusal":
+				lines = append(lines, notFound)
+			case "lost_attempt":
+				lines = append(lines, makeUnansweredCall(deletion))
+			case "refusal_of_another_pool":
+				early.Pool, expectedCode = "saturday", protocol.CodeGrantNotFound
+			case "refusal_without_key":
+				early.Query.DeletionKey, expectedCode = "", protocol.CodeGrantNotFound
+			}
+			scenario.expectCode(protocol.CodePoolNotFound, 0, early)
+			scenario.createPoolAt(0, "friday", 10)
+			grant := scenario.recordWrite(0, order)
+			if scenario.RunFor(witnessDelay); lines == nil {
+				restoreDisks = scenario.BackUpDisks(scenario.ListSiteNodes(0))
+			} else {
+				lines = append(lines, makeLine(protocol.Request{Operation: protocol.OperationCreatePool, Pool: "friday", Quantity: 10}, nil), grant)
+			}
+			if expectedCode == protocol.CodeOK {
+				scenario.expectCode(protocol.CodePoolNotFound, 0, early)
+			}
+			scenario.rollBackSite(restoreDisks)
+			scenario.settle(makeFile(append(lines, makeUnansweredCall(deletion), notFound)...))
+			scenario.expectCode(expectedCode, 0, protocol.Request{Operation: protocol.OperationGetGrant, ID: order.ID})
+		})
+	}
+}
