@@ -24,4 +24,4 @@ Cost: a file that lists one release both with and without its pool, beside an un
 ## Review
 
 A model settled lost item releases on real processes, also with a reused id. The fix holds. It also reproduced the cost: `e5ea840c` accepts that file, which is now refused.
-That stays open: `TestKnownBugSettlementRefusesAReleaseRepeatedWithoutItsPool`.
+The search for a history now lets the second release replay the first, if that has emptied a single grant, which removes the cost: `TestSettlementAcceptsAReleaseRepeatedWithoutItsPool`.

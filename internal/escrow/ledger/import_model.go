@@ -12,6 +12,8 @@ type orderModel struct {
 	// items has the own units. The first is the one that a release without a pool means, if isSingle is set.
 	items                 []protocol.Item
 	isSingle, isConfirmed bool
+	// replayedUnits is the result of a release without an id that has emptied a single grant. Its repeat may name the pool or omit it.
+	replayedUnits int64
 }
 
 func newOrderModel(record *Record) orderModel {
@@ -77,6 +79,10 @@ func (model orderModel) executeRequest(request *protocol.Request) (_ orderModel,
 		for index := range model.items {
 			model.items[index].Remaining = 0
 		}
+	}
+	if request.Operation == protocol.OperationRelease && request.ReleaseID == "" && request.Quantity == 0 && model.isSingle && index <= 0 && model.sumRemaining() == 0 {
+		response.Released = cmp.Or(response.Released, model.replayedUnits)
+		model.replayedUnits = response.Released
 	}
 	return model, response, isValid && !slices.ContainsFunc(model.items, func(item protocol.Item) bool { return item.Remaining < 0 })
 }
