@@ -17,7 +17,7 @@ func (trace *useTrace) isUnansweredGrant(use *idUse) bool {
 }
 
 // listCompetingGrants returns the other unanswered grants that can have been in force at the first acknowledged call of use.
-func (trace *useTrace) listCompetingGrants(use, last *idUse) (competitors []*idUse) {
+func (trace *useTrace) listCompetingGrants(use *idUse) (competitors []*idUse) {
 	successes := make([]RecordedCall, len(use.successIndexes))
 	for position, index := range use.successIndexes {
 		successes[position] = trace.calls[index]
@@ -26,13 +26,8 @@ func (trace *useTrace) listCompetingGrants(use, last *idUse) (competitors []*idU
 		return nil
 	}
 	firstIndex := use.successIndexes[0]
-	if slices.ContainsFunc(trace.uses, func(other *idUse) bool {
-		return other == last && other.isRecorded || other.hasAnsweredDecision && (other == last || other.attemptIndex > firstIndex)
-	}) {
-		return nil // A known use has replaced it.
-	}
 	for _, other := range trace.uses {
-		if other == use || !trace.isUnansweredGrant(other) || last != nil && last.isCertain() && last != use && last != other {
+		if other == use || !trace.isUnansweredGrant(other) {
 			continue
 		}
 		attemptLine, isLive := trace.calls[other.attemptIndex].LineNumber, trace.hasLivePool(trace.addAncestors(other.pools))
@@ -45,15 +40,23 @@ func (trace *useTrace) listCompetingGrants(use, last *idUse) (competitors []*idU
 	return competitors
 }
 
+// isSuperseded reports whether a third use has followed whichever of use and competitor took effect.
+func (trace *useTrace) isSuperseded(use, competitor, last *idUse) bool {
+	return last != nil && last.isCertain() && last != use && last != competitor || slices.ContainsFunc(trace.uses, func(other *idUse) bool {
+		return other.hasAnsweredDecision && other.attemptIndex > use.successIndexes[0]
+	})
+}
+
 // compareGrants returns a use whose responses contradict it and fit another grant. Otherwise it fails if they fit both.
 func (trace *useTrace) compareGrants(last *idUse) (contradicted *idUse, err error) {
 	for _, use := range trace.uses {
-		for _, competitor := range trace.listCompetingGrants(use, last) {
+		for _, competitor := range trace.listCompetingGrants(use) {
 			switch indexes := use.successIndexes; {
 			case !trace.explainsCalls(competitor.request, indexes, false):
 			case !trace.explainsCalls(use.request, indexes, false):
 				return use, nil
-			case err == nil && (trace.explainsCalls(competitor.request, indexes, true) || !trace.explainsCalls(use.request, indexes, true)):
+			case err != nil || trace.isSuperseded(use, competitor, last):
+			case trace.explainsCalls(competitor.request, indexes, true) || !trace.explainsCalls(use.request, indexes, true):
 				err = fmt.Errorf("line=%d id=%q is ambiguous: the id's responses fit both this unanswered grant and that of line=%d; list only the one that took effect",
 					trace.calls[use.attemptIndex].LineNumber, trace.id, trace.calls[competitor.attemptIndex].LineNumber)
 			}
