@@ -85,11 +85,13 @@ func (c *Coordinator) makeCall(current *task) Call {
 		return Call{current.node, protocol.Request{Operation: protocol.OperationRecoverNode, Query: query}}
 	}
 	nodes := c.listRespondingNodes()
-	if request.Step == protocol.RecoveryStepVerifiedImport || request.Step == protocol.RecoveryStepSeal {
+	switch request.Step {
+	case protocol.RecoveryStepVerifiedImport, protocol.RecoveryStepSeal:
 		request.ImportVersion, nodes = protocol.ImportVersion, slices.DeleteFunc(nodes, c.hasOtherImportVersion)
 		request.EarliestWallMillis = c.getEarliestWallMillis()
-	} else if request.Step == protocol.RecoveryStepListRaises { // A node of an earlier release would drop EarlyDeletionPools.
+	case protocol.RecoveryStepListRaises: // A node of an earlier release would drop EarlyDeletionPools.
 		nodes = slices.DeleteFunc(nodes, c.hasOtherImportVersion)
+	default:
 	}
 	firstIndex, _ := slices.BinarySearch(nodes, c.Cluster.GetPreferredLeader(current.shard))
 	return Call{nodes[(firstIndex+current.failureCount)%len(nodes)], protocol.Request{Operation: protocol.OperationRecoverShard, Query: query}}
