@@ -69,22 +69,50 @@ A second loss of every site, with the lines of both, refused six, which the earl
 Without those lines every state was right. The record log now [keeps superseded calls](bug-record-log-lacked-superseded-sale-calls.md), which ends that.
 
 **An added site.** A site that was added between the loss of every site and the settlement counted as a survivor. It stamped the repeat of a lost open, which undid a later close, and the pool sold after the settlement, on real processes too.
-It is no survivor now, and the settlement stamps such a repeat again: `TestRepeatOfALostOpenAtAnAddedSiteUndoesNoClose` and `TestNewOpenAtAnAddedSiteStaysInForce`.
+It is no survivor now, and the settlement stamps such a repeat again: `TestRepeatOfALostOpenAtAnAddedSiteUndoesNoClose`.
 The repeat is not marked as a replay. A further recovery of all older sites after the addition makes the added one a survivor again, which was only read.
 
 **Second review.** Another model found on real processes that a site still counted as a survivor if it was listed before the loss and created afterwards, since a recovery saves the configuration's map version.
-The closed pool sold again. Nothing records when a shard was created, so the rule for repeats now applies to the calls since the recovery whenever only added shards are active:
-`TestRepeatOfALostOpenAtASiteListedBeforeTheLossUndoesNoClose` and `TestOpenAtASurvivingAddedSiteStaysInForce`.
+The closed pool sold again. Nothing records when a shard was created, so the rule for repeats now applies to the calls since the recovery whenever only added shards are active.
 Cost: if such a site did survive, a file that lists its open since the recovery, but omits the close since the recovery before that, leaves the pool closed.
 
 It then sent random opens, closes and repeats to 80 pools, with three seeds each for a site that survived, was only listed, or was added later. No closed pool sold; with one seed, four had before the fix.
-With a survivor every state was right. Otherwise up to three pools of a run had a line refused as ambiguous, and up to four stayed closed. Two cases are open:
+With a survivor every state was right. Otherwise up to three pools of a run had a line refused as ambiguous, and up to four stayed closed. Two cases stayed open.
+A lost close that was repeated after a new open at the added site left the pool closed, and a further loss of the older sites hid the repeat of a lost open, so the pool sold.
 
-| Case | Why the order of the lines does not decide it | Test |
-| --- | --- | --- |
-| A lost close is repeated after a new open at the added site. The pool stays closed | The open can be a replay whose first attempt the file omits, and the pool would then sell after its close | `TestKnownBugRepeatOfALostCloseUndoesANewOpenAtAnAddedSite` |
-| The older sites are lost again after the repeat of a lost open. The pool sells | The repeat predates the last recovery, as a survivor's original open does, and the close's line can be a replay. Such a rule would close pools for calls of any age | `TestKnownBugFurtherLossHidesTheRepeatOfALostOpenAtAnAddedSite` |
+## An added shard stamps only what it can recognize
 
-Both would end if a shard that is created beside frozen ones refused new opens until the settlement. That needs a new record, and was not tried.
+Those rules tried to undo a stamp that should not exist. They are removed, and the stamp is prevented.
 
-A third model read the rule for a listed site, and repeated its case on real processes. The pool stayed closed.
+**Cause.** "Every shard has each finished call" is false for a shard that was added after the call. It learns of it with its part of the pool, and a frozen shard's close starts that part without the lost calls.
+
+**Fix.** After any recovery, an added shard stamps an open, schedule or placement only if its part has exchanged units. Units come with every finished call, and a part without any has nothing to sell.
+Otherwise the node tries the next shard, as for a shard without a part. No record or message is new.
+
+- A link can be established without units while its sender lacks lost calls. After a recovery the sale therefore accompanies a link's messages until units have crossed it. The model shows the stamp without that.
+- The settlement takes an added shard for a survivor per pool, by its retired units, and no longer by map versions. A site that was only listed no longer makes a complete file ambiguous.
+- After a further loss, the close predates the last recovery, and the lost open's line was ambiguous. The file has every attempt since `KNOWN UNTIL`, so a later close now supersedes the calls that succeeded before its first line.
+
+**Rejected.** Refusing growth before the settlement: without a survivor, the settlement waits for every listed shard, so the two would wait for each other. Creating the shard frozen: a settlement that ends meanwhile would miss it.
+A flag from the registrars: it misses a site that was created before the loss, and has no part of the pool.
+
+**Cost.** After a recovery, a cut-off added site without units of a pool takes no open, schedule or placement of it. Where no initial shard and no units survive, a pending close that the file lists as a success
+overrides an earlier open instead of being refused. After a further loss, a file that omits a close's first attempt can leave the pool closed instead of being refused. An added site that runs `121a5fa5` still stamps a repeat, and the settlement no longer undoes that.
+
+**Tests.** [repeats.pml](../spec/repeats.pml), `TestRepeatOfALostOpenAtAnAddedSiteUndoesNoCloseAfterAFurtherLoss`, `TestRepeatOfALostCloseUndoesNoNewOpenAtAnAddedSite`, `TestRepeatOfALostCloseUndoesNoLostOpenBesideAnAddedSite` and `TestFirstUnitsOfALinkCarryTheSaleAfterARecovery`.
+The earlier tests of an added site required the repeat's success, and now accept its refusal. On real processes the closed pool no longer sells, and the run on 80 pools that had four wrong ones has none.
+
+## What no settlement can decide
+
+A settlement sees the surviving records and the file. In each row both histories leave the same of both, so any rule is wrong in one of them.
+
+| Input | One history | The other | The rule |
+| --- | --- | --- | --- |
+| No close | The pool was never closed | The close is lost and unlisted | It sells. Otherwise every open pool would refuse |
+| A close, and then an open | The open is new | It replays one from before the close, whose attempt is unlisted | It sells |
+| An unanswered close, an open, and the close's success | The attempt was dropped, and the success is last | The attempt executed, and the success is a replay | It stays closed: `TestKnownBugReplayOfALostCloseUndoesALostOpen` |
+
+Only more input separates them. A stamp in the response's body would separate the last two, but a replay has to keep the body that `121a5fa5` returned, and a line needs no body.
+
+A frozen shard without a survivor likewise has the same state for a new close and for the repeat of a lost one, so it cannot mark only the repeat as a replay.
+It could save both and respond `503` until the settlement. That was not tried: every close of a restored pool would fail, to correct one header.

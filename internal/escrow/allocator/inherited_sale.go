@@ -8,6 +8,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
 // "Freeze" in spec/settlement.md. Rights arrive with their pool's sale, so no lost close lets a frozen shard sell. But a
@@ -70,4 +71,10 @@ func (leader *leader) endInheritedSaleQuery(name string, from topology.ShardID) 
 	if _, found := leader.nextInheritedSaleQueries[name]; found && slices.Contains(leader.listSalePeers(), from) {
 		leader.nextInheritedSaleQueries[name] = deadline.Never
 	}
+}
+
+// mayLackFinishedCalls reports whether a frozen shard can have started this added shard's part, after calls had finished
+// without it. The repeat of such a call would get a new stamp here. Rights arrive with every finished call.
+func (leader *leader) mayLackFinishedCalls(account *ledger.Pool) bool {
+	return leader.ledger.GetIdentity().RecoveryCount > 0 && leader.Cluster.GetShardMapVersion(leader.shard) > 0 && !account.HasExchangedUnits()
 }

@@ -43,7 +43,7 @@ func (controller *saleController) executeSaleCall(current *call) {
 			controller.calls.completeCall(current, &response)
 		}
 		return
-	case account == nil:
+	case account == nil || !found && !requested.IsClose() && controller.mayLackFinishedCalls(account):
 		controller.calls.completeWithCode(current, protocol.CodeHomeUnreachable)
 		return
 	}

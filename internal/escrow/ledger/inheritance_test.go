@@ -64,3 +64,22 @@ func TestSuccessorInheritsEverySaleCallWithItsLowestStamp(t *testing.T) {
 		t.Errorf("callCount=%d err=%v, expected the original stamps of callCount=%d", len(calls), err, len(sale.Calls))
 	}
 }
+
+func TestFirstUnitsOfALinkCarryTheSaleAfterARecovery(t *testing.T) {
+	const peer = 1
+	for _, recoveryCount := range []uint32{0, 1} {
+		ledger := loadLedger(t, newMemoryStore())
+		ledger.SetIdentity(Identity{RecoveryCount: recoveryCount})
+		pool := ledger.AddPool("show", 10)
+		pool.AdjustLimit(10)
+		link := pool.OpenLink(peer)
+		_, err := link.Merge(0, 0)
+		pool.MergeSale(&protocol.Sale{Calls: []protocol.SaleCall{{TimeMillis: 1}}})
+		if link.Debit(1); err != nil || (pool.GetSaleForPeer(peer) != nil) != (recoveryCount > 0) {
+			t.Errorf("recoveryCount=%d: sale=%v err=%v, expected a sale only after a recovery", recoveryCount, pool.GetSaleForPeer(peer), err)
+		}
+		if _, err := link.Merge(0, 1); err != nil || pool.GetSaleForPeer(peer) != nil {
+			t.Errorf("recoveryCount=%d: sale=%v err=%v after a confirmation, expected neither", recoveryCount, pool.GetSaleForPeer(peer), err)
+		}
+	}
+}

@@ -58,15 +58,21 @@ func (pool *Pool) GetSale() *protocol.Sale {
 	return pool.saleRow.sale
 }
 
-// GetSaleForPeer returns the Sale of a message that could start the peer's part of the pool, or else nil.
+// GetSaleForPeer returns the Sale of a message that could start the peer's part of the pool, or else nil. After a recovery,
+// a link can have been established with a Sale that lacked lost calls, so its first units carry the Sale too.
 func (pool *Pool) GetSaleForPeer(peer topology.ShardID) *protocol.Sale {
-	if failpoint.IsEnabled("rights_arrive_without_sale") {
+	if failpoint.IsEnabled("rights_arrive_without_sale") || pool.GetSale() == nil {
 		return nil
 	}
-	if pool.GetSale() == nil || pool.GetTotals(peer).IsEstablished {
+	if totals := pool.GetTotals(peer); totals.IsEstablished && (pool.ledger.identity.RecoveryCount == 0 || totals.Confirmed > 0 || totals.Received > 0) {
 		return nil
 	}
 	return pool.saleRow.sale
+}
+
+// HasExchangedUnits reports whether this part has sent or received rights. A fence keeps only their balance.
+func (pool *Pool) HasExchangedUnits() bool {
+	return pool.row.RetiredUnits != 0 || slices.ContainsFunc(pool.links, func(link *Link) bool { return link.row.Sent > 0 || link.row.Received > 0 })
 }
 
 // IsAnnouncingSale reports whether this shard must tell the others of its Sale.

@@ -26,6 +26,8 @@ type poolSum struct {
 	// hasLostSaleCall says that originSale lacks a call that the file lists as a success.
 	hasLostSaleCall bool
 	originSale      *protocol.Sale
+	// hasSurvivingUnits says that an active shard has exchanged units with a retired one.
+	hasSurvivingUnits bool
 	// frozenShards have a part of the pool, and tombstoneShards its tombstone.
 	frozenShards, tombstoneShards []topology.ShardID
 }
@@ -170,6 +172,7 @@ func (s *settlement) addPart(shard topology.ShardID, phase protocol.RecoveryPhas
 	pool.isKnown, pool.allocated, pool.quarantined = true, pool.allocated+part.Allocated, pool.quarantined+part.RetiredUnits
 	pool.CreatedLimit, pool.LimitVersion = max(pool.CreatedLimit, part.CreatedLimit), max(pool.LimitVersion, part.LimitVersion)
 	pool.OverdraftSites |= part.OverdraftSites
+	pool.hasSurvivingUnits = pool.hasSurvivingUnits || phase == protocol.PhaseActive && part.RetiredUnits != 0
 	pool.addSale(part.Sale)
 	if shard == s.Cluster.GetOrigin(part.Pool) {
 		pool.hasCreation, pool.originSale = !part.LacksCreation, part.Sale

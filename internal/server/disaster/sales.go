@@ -27,39 +27,33 @@ type saleEvidence struct {
 	hasSurvivor     bool
 	// isFirstTotalLoss says that no shard survives and that no earlier recovery has lost a call, so every inherited call precedes every lost one.
 	isFirstTotalLoss bool
-	// addedShards can have been created after the loss of every shard. They are not frozen, but then lack the lost calls too.
-	// With hasSurvivor that is uncertain, since the map version of a recovery also has the shards that were only listed.
-	addedShards []topology.ShardID
+	// knownUntilMillis is the latest KNOWN UNTIL, or 1 if none is known. The file has every attempt of a later call. It is 0 with either of the above.
+	knownUntilMillis int64
 }
 
-func (s *settlement) collectSaleEvidence() saleEvidence {
-	lostMapVersion := s.mapVersion
-	for _, shard := range s.frozenShards {
-		lostMapVersion = min(lostMapVersion, s.Cluster.Recoveries[s.Cluster.GetRecoveryNumber(shard)-1].MapVersion)
-	}
-	activeShards := slices.DeleteFunc(slices.Clone(s.listShards()), s.isFrozen)
-	if slices.ContainsFunc(activeShards, func(shard topology.ShardID) bool { return s.Cluster.GetShardMapVersion(shard) <= lostMapVersion }) {
-		if slices.ContainsFunc(activeShards, func(shard topology.ShardID) bool { return s.Cluster.GetShardMapVersion(shard) == 0 }) {
-			activeShards = nil
-		}
-		return saleEvidence{startedAtMillis: s.startedAtMillis, hasSurvivor: true, addedShards: activeShards}
+// collectSaleEvidence counts an added shard as a survivor only if it has exchanged units of pool with a retired one. Any
+// other can have started its part after the loss.
+func (s *settlement) collectSaleEvidence(pool *poolSum) saleEvidence {
+	if pool.hasSurvivingUnits || slices.ContainsFunc(s.Cluster.LimitToMapVersion(0).ListShards(), func(shard topology.ShardID) bool { return !s.isFrozen(shard) }) {
+		return saleEvidence{startedAtMillis: s.startedAtMillis, hasSurvivor: true}
 	}
 	recoveries := slices.DeleteFunc(slices.Clone(s.Cluster.Recoveries), func(recovery topology.Recovery) bool { return len(recovery.Shards) == 0 })
-	return saleEvidence{s.startedAtMillis, false, len(recoveries) == 1 && s.startedAtMillis != math.MaxInt64, activeShards}
-}
-
-// mayRepeatLostCall reports whether an added shard has stamped a call that a frozen one would have refused.
-func (evidence saleEvidence) mayRepeatLostCall(call *protocol.SaleCall) bool {
-	return !call.IsClose() && slices.Contains(evidence.addedShards, call.Shard) && (!evidence.hasSurvivor || call.TimeMillis >= evidence.startedAtMillis)
+	evidence := saleEvidence{startedAtMillis: s.startedAtMillis, isFirstTotalLoss: len(recoveries) == 1 && s.startedAtMillis != math.MaxInt64}
+	if !evidence.isFirstTotalLoss {
+		for _, shard := range s.result.Shards {
+			evidence.knownUntilMillis = max(evidence.knownUntilMillis, shard.KnownUntil.UnixMilli(), 1)
+		}
+	}
+	return evidence
 }
 
 // addRecordedSales restores the acknowledged opens, closes, schedules and placements that no shard has.
 func (s *settlement) addRecordedSales() error {
 	var errs []error
-	byPool, evidence := groupSaleCalls(s.options.Calls), s.collectSaleEvidence()
+	byPool := groupSaleCalls(s.options.Calls)
 	for _, name := range slices.Sorted(maps.Keys(byPool)) {
 		if pool := s.getPool(name); !pool.IsDeleted && len(errs) < maxListedErrors {
-			if err := pool.addLostSaleCalls(byPool[name], evidence); err != nil {
+			if err := pool.addLostSaleCalls(byPool[name], s.collectSaleEvidence(pool)); err != nil {
 				errs = append(errs, err)
 			}
 		}
@@ -94,7 +88,7 @@ func groupSaleCalls(lines []RecordedCall) map[string][]*listedSaleCall {
 func (pool *poolSum) addLostSaleCalls(listed []*listedSaleCall, evidence saleEvidence) error {
 	originHasCall := map[[16]byte]bool{}
 	for _, call := range cmp.Or(pool.originSale, &protocol.Sale{}).Calls {
-		originHasCall[call.IDHash] = !evidence.mayRepeatLostCall(&call)
+		originHasCall[call.IDHash] = true
 	}
 	pool.hasLostSaleCall = slices.ContainsFunc(listed, func(call *listedSaleCall) bool { return call.successLine != 0 && !originHasCall[call.IDHash] })
 	restored := protocol.Sale{}
@@ -134,11 +128,12 @@ func (evidence saleEvidence) stampLostCalls(known map[[16]byte]protocol.SaleCall
 	if len(known) > 0 {
 		inForce := slices.MaxFunc(slices.Collect(maps.Values(known)), protocol.CompareSaleCalls)
 		index := slices.IndexFunc(listed, func(call *listedSaleCall) bool { return call.IDHash == inForce.IDHash })
-		if index >= 0 && !last.HasSameParameters(inForce) && evidence.isOrderAmbiguous(last, listed[index], &inForce) {
+		isSuperseded := index >= 0 && evidence.isLaterClose(last, listed[index], &inForce)
+		if index >= 0 && !isSuperseded && !last.HasSameParameters(inForce) && evidence.isOrderAmbiguous(last, listed[index], &inForce) {
 			return nil, fmt.Errorf("line=%d id=%q is ambiguous: no shard has it, and it can precede or follow id=%q of line=%d. Remove its lines. "+
 				"If it must be in force, send it again: a close before the settlement, any other call after it", last.successLine, last.ID, listed[index].ID, listed[index].firstLine)
 		}
-		if lastMillis = max(lastMillis, inForce.TimeMillis+1); evidence.isSinceRecovery(&inForce) {
+		if lastMillis = max(lastMillis, inForce.TimeMillis+1); isSuperseded || evidence.isSinceRecovery(&inForce) {
 			last = nil
 		}
 	}
@@ -153,7 +148,7 @@ func (evidence saleEvidence) stampLostCalls(known map[[16]byte]protocol.SaleCall
 
 // isSinceRecovery uses that a frozen shard stamps only closes, whatever the clock of a retired one has shown.
 func (evidence saleEvidence) isSinceRecovery(call *protocol.SaleCall) bool {
-	return call.TimeMillis >= evidence.startedAtMillis && (evidence.hasSurvivor || call.IsClose()) || evidence.mayRepeatLostCall(call)
+	return call.TimeMillis >= evidence.startedAtMillis && (evidence.hasSurvivor || call.IsClose())
 }
 
 // listLostCalls includes each close that had succeeded before a lost call, and has executed again since the recovery. A merge keeps
@@ -167,18 +162,8 @@ func (evidence saleEvidence) listLostCalls(known map[[16]byte]protocol.SaleCall,
 	}
 	return slices.DeleteFunc(slices.Clone(listed), func(call *listedSaleCall) bool {
 		saved, isKnown := known[call.IDHash]
-		isRepeat := !evidence.hasSurvivor && evidence.isSinceRecovery(&saved) && call.successLine < lastLostLine || evidence.isRepeatAtAddedShard(call, known, listed)
+		isRepeat := !evidence.hasSurvivor && evidence.isSinceRecovery(&saved) && call.successLine < lastLostLine
 		return call.successLine == 0 || isKnown && !isRepeat
-	})
-}
-
-// isRepeatAtAddedShard reports whether call has superseded one since the recovery that the file does not show to have succeeded before it.
-func (evidence saleEvidence) isRepeatAtAddedShard(call *listedSaleCall, known map[[16]byte]protocol.SaleCall, listed []*listedSaleCall) bool {
-	saved := known[call.IDHash]
-	return evidence.mayRepeatLostCall(&saved) && slices.ContainsFunc(slices.Collect(maps.Values(known)), func(superseded protocol.SaleCall) bool {
-		return evidence.isSinceRecovery(&superseded) && protocol.CompareSaleCalls(superseded, saved) < 0 && !slices.ContainsFunc(listed, func(other *listedSaleCall) bool {
-			return other.IDHash == superseded.IDHash && other.successLine != 0 && other.successLine < call.firstLine
-		})
 	})
 }
 
@@ -199,6 +184,11 @@ func selectLastCall(calls []*listedSaleCall) *listedSaleCall {
 	return slices.MaxFunc(calls, func(left, right *listedSaleCall) int {
 		return cmp.Or(cmp.Compare(rankCall(left), rankCall(right)), cmp.Compare(left.successLine, right.successLine))
 	})
+}
+
+// isLaterClose recognizes a close from between two recoveries that no settlement separates. Its first line is no replay.
+func (evidence saleEvidence) isLaterClose(lost, known *listedSaleCall, saved *protocol.SaleCall) bool {
+	return saved.IsClose() && evidence.knownUntilMillis > 0 && saved.TimeMillis > evidence.knownUntilMillis && known.firstLine > lost.successLine
 }
 
 // isOrderAmbiguous reports whether the lines of a lost and a known call contradict the order that the stamp of the known one implies.

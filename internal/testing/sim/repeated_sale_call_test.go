@@ -172,3 +172,19 @@ func TestKnownBugRepeatOfALostCloseIsNoReplayBeforeTheSettlement(t *testing.T) {
 		scenario.require(repeat.Response.Replayed || repeat.Response.Code.IsRetryable(), "%v, expected a replay", repeat)
 	})
 }
+
+// See journal/bug-repeated-sale-call-before-settlement.md. The same file results if the close's first attempt is dropped.
+func TestKnownBugReplayOfALostCloseUndoesALostOpen(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "pool_closed replayed=false, expected ok", func(t *testing.T) {
+		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+		scenario.RunFor(witnessDelay)
+		restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+		closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+		open := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0))
+		replay := scenario.recordWrite(0, closing.Request)
+		scenario.rollBackSite(restoreDisks)
+		scenario.settle(makeFile(makeUnansweredCall(closing.Request), open, replay))
+		scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
+	})
+}

@@ -2,11 +2,11 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // makePendingClose returns the line of a close that no shard has, as if a lost site had saved it during a cut.
@@ -95,24 +95,39 @@ func TestSecondTotalLossInheritsACallThatTheFirstSettlementSuperseded(t *testing
 	}
 }
 
-// addSiteAfterLostOpen loses an open with every shard. The site that is then added is not frozen, and gets a part of the pool with the close.
-func addSiteAfterLostOpen(t *testing.T, seed uint64) (_ *scenario, addedSite int, open, closing disaster.RecordedCall) {
+// loseCallsBeforeAddition loses one call per operation with every shard. The added site is not frozen. If isListed is set,
+// the map version of the recovery already has it, as if it had survived.
+func loseCallsBeforeAddition(t *testing.T, seed uint64, isListed bool, operations ...protocol.Operation) (_ *scenario, lost []disaster.RecordedCall) {
 	scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3}}, 90)
 	scenario.RunFor(witnessDelay)
 	restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
-	open = scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0))
-	scenario.rollBackSite(restoreDisks)
-	addedSite = scenario.AddSite(3)
+	for index, operation := range operations {
+		lost = append(lost, scenario.recordWrite(0, scenario.makeSiteSaleCall(operation, fmt.Sprint("lost-", index), 0)))
+	}
+	if isListed {
+		scenario.AddSite(3)
+	}
+	if scenario.rollBackSite(restoreDisks); !isListed {
+		scenario.AddSite(3)
+	}
 	scenario.finishGrowth()
-	return scenario, addedSite, open, scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+	return scenario, lost
 }
 
+// attemptOpenAtAddedSite returns the line of one attempt.
+func (scenario *scenario) attemptOpenAtAddedSite(id string) disaster.RecordedCall {
+	const addedSite = 1
+	request := scenario.makeSiteSaleCall(protocol.OperationOpenPool, id, addedSite)
+	return makeLine(request, &scenario.submitOnce(scenario.ListSiteNodes(addedSite)[0], request).Response)
+}
+
+// The close starts the added site's part of the pool.
 func TestRepeatOfALostOpenAtAnAddedSiteUndoesNoClose(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
-		scenario, addedSite, open, closing := addSiteAfterLostOpen(t, seed+1)
-		repeat := scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", addedSite))
-		file := [...]disaster.SettleOptions{makeFile(open), makeFile(open, closing, repeat)}[seed%2]
+	for seed := range uint64(8) {
+		scenario, lost := loseCallsBeforeAddition(t, seed+1, seed >= 6, protocol.OperationOpenPool)
+		closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+		file := [...]disaster.SettleOptions{makeFile(lost[0]), makeFile(lost[0], closing, scenario.attemptOpenAtAddedSite("lost-0"))}[seed%2]
 		err := errInterrupted
 		for scenario.loss.interruptProbability = 0.02 * float64(seed/2); errors.Is(err, errInterrupted); scenario.loss.interruptProbability *= 0.8 {
 			_, err = scenario.Settle(file)
@@ -122,80 +137,70 @@ func TestRepeatOfALostOpenAtAnAddedSiteUndoesNoClose(t *testing.T) {
 	}
 }
 
-func TestNewOpenAtAnAddedSiteStaysInForce(t *testing.T) {
+func TestRepeatOfALostOpenAtAnAddedSiteUndoesNoCloseAfterAFurtherLoss(t *testing.T) {
 	t.Parallel()
-	scenario, addedSite, open, closing := addSiteAfterLostOpen(t, 1)
-	newOpen := scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "new", addedSite))
-	scenario.settle(makeFile(open, closing, newOpen))
-	scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
+	scenario, lost := loseCallsBeforeAddition(t, 1, false, protocol.OperationOpenPool)
+	closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+	repeat := scenario.attemptOpenAtAddedSite("lost-0")
+	scenario.RunFor(witnessDelay)
+	scenario.replaceSite(0)
+	scenario.settle(makeFile(lost[0], closing, repeat))
+	scenario.require(scenario.expectCode(protocol.CodeOK, 0, lost[0].Request).Response.Replayed, "the open has executed again")
+	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
 }
 
-// The map version of the recovery already has the site, as if that had survived.
-func TestRepeatOfALostOpenAtASiteListedBeforeTheLossUndoesNoClose(t *testing.T) {
+// The open is sent until it succeeds, which may be after the settlement.
+func TestRepeatOfALostCloseUndoesNoNewOpenAtAnAddedSite(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(2) {
-		scenario := newScenario(t, Config{Seed: seed + 1, ShardCounts: []int{3}}, 90)
-		scenario.RunFor(witnessDelay)
-		restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
-		open := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0))
-		addedSite := scenario.AddSite(3)
-		scenario.rollBackSite(restoreDisks)
-		scenario.finishGrowth()
+	for _, isListed := range []bool{false, true} {
+		scenario, lost := loseCallsBeforeAddition(t, 1, isListed, protocol.OperationClosePool)
 		closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
-		repeat := scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", addedSite))
-		scenario.settle([...]disaster.SettleOptions{makeFile(open), makeFile(open, closing, repeat)}[seed])
-		scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
+		open := scenario.attemptOpenAtAddedSite("open")
+		scenario.settle(makeFile(lost[0], closing, open, scenario.recordWrite(0, lost[0].Request)))
+		scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0))
+		scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
 	}
 }
 
-// The file begins after the first close.
+func TestRepeatOfALostCloseUndoesNoLostOpenBesideAnAddedSite(t *testing.T) {
+	t.Parallel()
+	for _, isListed := range []bool{false, true} {
+		scenario, lost := loseCallsBeforeAddition(t, 1, isListed, protocol.OperationClosePool, protocol.OperationOpenPool)
+		scenario.settle(makeFile(lost[0], lost[1], scenario.recordWrite(0, lost[0].Request)))
+		scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
+	}
+}
+
+// The site has sold units, so it has every finished call. The file begins after the first close, and can omit the second.
 func TestOpenAtASurvivingAddedSiteStaysInForce(t *testing.T) {
 	t.Parallel()
-	for _, opensAfterRecovery := range []bool{false, true} {
+	for variant := range 3 {
 		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
 		addedSite := scenario.AddSite(3)
 		scenario.finishGrowth()
+		scenario.expectAtShards(protocol.CodeOK, showPool, scenario.listSiteShards(addedSite))
 		scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
 		lines := []disaster.RecordedCall{scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", addedSite))}
 		scenario.RunFor(witnessDelay)
-		scenario.replaceSite(0)
-		if opensAfterRecovery {
-			lines = append(lines, scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "second-close", 0)),
-				scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "second-open", addedSite)))
+		if scenario.replaceSite(0); variant > 0 {
+			if closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "second-close", 0)); variant == 1 {
+				lines = append(lines, closing)
+			}
+			lines = append(lines, scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "second-open", addedSite)))
 		}
 		scenario.settle(makeFile(lines...))
 		scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
 	}
 }
 
-// See journal/bug-repeated-sale-call-before-settlement.md.
-func TestKnownBugFurtherLossHidesTheRepeatOfALostOpenAtAnAddedSite(t *testing.T) {
+func TestPendingCloseUndoesNoOpenOfASurvivingAddedSite(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "ok replayed=false, expected pool_closed", func(t *testing.T) {
-		scenario, addedSite, open, closing := addSiteAfterLostOpen(t, 1)
-		repeat := scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", addedSite))
-		scenario.RunFor(witnessDelay)
-		scenario.replaceSite(0)
-		scenario.settle(makeFile(open, closing, repeat))
-		scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
-	})
-}
-
-// See journal/bug-repeated-sale-call-before-settlement.md.
-func TestKnownBugRepeatOfALostCloseUndoesANewOpenAtAnAddedSite(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "pool_closed replayed=false, expected ok", func(t *testing.T) {
-		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
-		scenario.RunFor(witnessDelay)
-		restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
-		closeRequest := scenario.makeSiteSaleCall(protocol.OperationClosePool, "lost", 0)
-		lost := scenario.recordWrite(0, closeRequest)
-		scenario.rollBackSite(restoreDisks)
-		addedSite := scenario.AddSite(3)
-		scenario.finishGrowth()
-		closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
-		open := scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", addedSite))
-		scenario.settle(makeFile(lost, closing, open, scenario.recordWrite(0, closeRequest)))
-		scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
-	})
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+	addedSite := scenario.AddSite(3)
+	scenario.finishGrowth()
+	scenario.expectAtShards(protocol.CodeOK, showPool, scenario.listSiteShards(addedSite))
+	open := scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", addedSite))
+	scenario.RunFor(witnessDelay)
+	scenario.replaceSite(0)
+	scenario.expectRefusedSettlement(makeFile(scenario.makePendingClose(0), open), `line=1 id="pending" is ambiguous`)
 }
