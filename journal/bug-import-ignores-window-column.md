@@ -33,3 +33,6 @@ With the present rules 8 need the option: 3 have a date in a row without an open
 
 A second model ran `--dry-run` on a real cluster with 18 values. The narrower rule ignored `01032099` and `1MAR2099T1000`, which are now refused, with cases in the second test.
 It still ignores rarer forms: `/Date(4076042400000)/`, Unix microseconds, a year of a Japanese era, and an integer serial date after 2036. `TestKnownBugOpeningTimeInARareFormIsIgnored` shows the first.
+
+A third model ran 15 values on a real cluster. `01032099T1000` was still ignored, and is now refused, with a case in the same test. `010399` and `010320991000` remain rare forms, since they look like article numbers.
+The cost of compact dates: one eight-digit number that reads as a date, such as `10112040`, makes its column need `--ignore-column`.

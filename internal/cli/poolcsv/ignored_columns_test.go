@@ -117,7 +117,7 @@ func TestNumbersThatAreNeitherDatesNorShiftedLimitsNeedNoOption(t *testing.T) {
 }
 
 func TestDateInAnUnknownColumnNeedsOnlyIgnoreColumn(t *testing.T) {
-	for _, value := range []string{"2099-03-01", "ab 01.03.2099", "01MAR2099", "März 1, 2099", "1 de septiembre de 2099", "2099. március 1.", "20990301T1000", "01032099", "03312099", "1MAR2099T1000", "46447", "72745,4167", "1803891600000"} {
+	for _, value := range []string{"2099-03-01", "ab 01.03.2099", "01MAR2099", "März 1, 2099", "1 de septiembre de 2099", "2099. március 1.", "20990301T1000", "01032099", "03312099", "1MAR2099T1000", "01032099T1000", "46447", "72745,4167", "1803891600000"} {
 		for _, content := range []string{"name;limit;Termin\na;1;" + value, "name;limit;opens_at;Termin\nb;1;;sofort\na;1;;" + value} {
 			if _, err := ReadTable(strings.NewReader(content), Options{}); err == nil || !strings.Contains(err.Error(), "opening time") || !strings.Contains(err.Error(), "--ignore-column") {
 				t.Errorf("content=%q: got err=%v, expected a rejection as an opening time", content, err)

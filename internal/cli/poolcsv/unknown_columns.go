@@ -7,7 +7,7 @@ import (
 
 var (
 	// datedPattern matches a date in any language: a day before a year, a year before a month and a day, or the digits of all three.
-	datedPattern = regexp.MustCompile(`\b\d\d?\D{1,20}20\d\d(\b|T\d)|\b20\d\d\D{1,2}\d\d?\D{1,2}\d\d?(\D|$)|^20\d\d\D{3,14}\d\d?\b|\b20\d\d(0[1-9]|1[0-2])[0-3]\d|\b(0[1-9]|[12]\d|3[01]){2}20\d\d\b`)
+	datedPattern = regexp.MustCompile(`\b\d\d?\D{1,20}20\d\d(\b|T\d)|\b20\d\d\D{1,2}\d\d?\D{1,2}\d\d?(\D|$)|^20\d\d\D{3,14}\d\d?\b|\b20\d\d(0[1-9]|1[0-2])[0-3]\d|\b(0[1-9]|[12]\d|3[01]){2}20\d\d(\b|T\d)`)
 	// serialDatePattern matches a spreadsheet's number of a day or of a time, and Unix time in seconds or milliseconds.
 	serialDatePattern    = regexp.MustCompile(`^(4[5-9]\d{3}|[4-7]\d{4}[.,]\d+|[1-4]\d{9}(\d{3}|[.,]\d+)?)$`)
 	fractionPattern      = regexp.MustCompile(`[.,](\d?[1-9]|[1-9]0)$`)
