@@ -12,3 +12,5 @@ the selling site held 2,690 of them beside 9,296 of the section. The previous re
 **Test.** `TestFrequentCallsOfAChildDoNotPostponeTheRoundsOfItsParent` failed before.
 
 A third model reviewed the fix by reading, and ran sales of 200 placed sections without a leader change. It found no bug.
+
+A fourth model repeated the first case on real processes. The selling site held 9,684 units of the venue with 1,000 rows, and 9,922 with 6,000.

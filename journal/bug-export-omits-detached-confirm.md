@@ -12,3 +12,5 @@ The export that the runbook and `cluster recover` prescribed lacked that confirm
 **Cost.** A longer file, and an upgrade step for programs that make it.
 
 **Test.** `TestRecoveryAdvisesAnExportThatIncludesDetachedCalls` checks only the command's advice, because the application makes the export.
+
+**Review.** A second model repeated the scenario on real processes, where the order stayed confirmed, and saw the test fail without the fix.

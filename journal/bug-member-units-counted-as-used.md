@@ -16,3 +16,5 @@ The member remembered the true figure as reported, and so saw no need for a corr
 **Test.** `TestParentRegainsThePlacementOfItsChildAfterALargeRequest` failed on seed 0, and many others, without the fix.
 
 **Review.** A second model read the fix, and saw its test fail without it.
+
+A third model granted and released 5,000 of 6,000 units in each of 30 placed pools with parents, on real processes. Each returned to its shares, and sold 5,000 at its placed site during a cut.

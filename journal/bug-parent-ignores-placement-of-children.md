@@ -53,3 +53,5 @@ With no, some or all sections placed, in two or three levels, that site sold wit
 After that site's recovery and settlement, four parents had their children's shares again. Where half the sections had first sold out in another site, the results varied too much to compare: 804 to 1,134 units, against 896 to 2,002.
 
 It found three further bugs, which have their own entries: [a raise](bug-raise-of-parent-ignores-placed-children.md), [a creation's weights](bug-placed-child-ends-creation-weights.md) and [an added site](bug-added-site-gets-no-parent.md).
+
+Another model imported 6,000 children beside 6,000 placed ones after a restart, on real processes. That took 5.6 s.

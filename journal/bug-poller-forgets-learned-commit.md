@@ -24,3 +24,5 @@ Of 750 random sequences of depth 5, two end in a known stall after the remedy wi
 **Tests.** `TestPollerKeepsALearnedCommitAcrossARestart` and `TestRemedyElectsNoDiskThatKnewOfALaterCommit` both fail under `missing_commit_not_saved`.
 
 A second model reviewed this by reading and in the simulator, and found no fault. The saved commit stays on a voter, and contradicts nothing after a compaction.
+
+A third model ran the five variants of `poller`, with the documented results. It did not run the rule on real processes.

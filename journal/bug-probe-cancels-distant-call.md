@@ -43,3 +43,5 @@ A stream's first timeout still depends on the nearest node alone.
 **Test.** `TestRefusalsAreNotMaskedAfterAFailoverToADistantNode` failed before. `TestKnownBugFirstRefusalOfAVeryDistantNodeIsMasked` shows the limit.
 
 **Review.** A second model read the fix, and saw its test fail without it.
+
+A third model made a real proxy fail over to a node 850 ms away. Four of four calls got their `pool_deleted` in one round trip, and a pause of that node cost one `503` after 2 s.

@@ -24,3 +24,5 @@ If no registrar survives, nothing shows that the shard never served, so it is cr
 A second model reviewed the fix on real processes: a backup of a grown cluster of `121a5fa5` includes the added site, and a recovery beside an unstarted site finishes once its nodes run.
 
 A third model restored a backup that listed an uncreated shard. No registrar survives then, so it needs consent, but the error advised `--from`, which had been given. It now says that the backup lacks the shard too: `TestRestoreNamesAnUncreatedShardAsAbsentFromTheBackup`.
+
+A fourth model saw that error on real processes. With `--accept-loss`, the restore and the settlement then kept the backup's order.
