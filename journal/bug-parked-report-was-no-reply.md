@@ -38,3 +38,9 @@ A second model reviewed the wait for a round trip on real processes. With 80 ms,
 
 A third model read the rule for negative round trips, and saw its test fail without it. It did not run that case on real processes. Monotonic time starts anew in each process,
 so the response to a query of a very short-lived process can still give a wrong positive round trip.
+
+**On real processes**, a fourth model found the first calls worse than in the simulator, probably because a node must also dial. A call at the moment of readiness got `503` in 0 of 8 starts at 300 ms, 1 at 400 ms, and all at 500 and 750 ms.
+The README had said over 800 ms, which was never true. No call failed 3 s after a start. After five restarts with calls in progress at 750 ms, a cut was reported in 1.6 to 1.8 s; whether a round trip was negative is not visible.
+
+It also found that a heal takes longer than the promised 2 s on such links. Without TLS, the last refused call was sent 1.8 s after it at 500 ms, and 2.4 s at 750 ms. A new connection and a query take several round trips.
+`121a5fa5` has both bugs. No fix was tried. `TestKnownBugSlowLinkHealsLate` shows the transport's part.
