@@ -34,3 +34,5 @@ A frozen shard now frees no pool, so every run finds the same records. That repl
 Cost: a recovered shard keeps the space of deleted pools until its settlement.
 
 Test: `TestRepeatedSettlementKeepsAnErasedReleaseFromAReusedID`.
+
+The finder then read this fix, and on real processes interrupted the settlement after each request from the eighth on. All 2,500 orders kept their units, and the first case still settled.
