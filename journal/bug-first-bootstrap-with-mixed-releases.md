@@ -1,16 +1,16 @@
 # A first bootstrap with mixed releases isolates the older nodes
 
-Open. A model that tested stalls found it: a new cluster with some nodes on `121a5fa5` had 4 shards pending after 60 s.
+A model that tested stalls found it: a new cluster with some nodes on `121a5fa5` had 4 shards pending after 60 s.
 
 ## Cause
 
 The first leader that serves chooses the [cluster version](cluster-version.md), if it has heard of none. In a new cluster that
-is its build's highest (`initializeClusterVersion`), whatever its peers support. A leader on this release chooses 9, and nodes on `121a5fa5`
-then drop its packets. Shards that still need a registration across the two releases wait. If an older leader's version 8 arrives first, all use 8.
+was its build's highest (`initializeClusterVersion`), whatever its peers supported. A leader on this release chose 9, and nodes on `121a5fa5`
+then dropped its packets. Shards that still needed a registration across the two releases waited. If an older leader's version 8 arrived first, all used 8.
 
 The first suspects, the creation records of `7e10c59b` and `f9f10be4`, are not the cause: `e5ea840c` precedes them, and fails too.
 
-## Measurements
+## Measurements before the fix
 
 Real processes, two sites of three nodes, a round trip of 80 ms, and the newer build's commands:
 
@@ -22,8 +22,25 @@ Real processes, two sites of three nodes, a round trip of 80 ms, and the newer b
 
 The outcome is a race, and these runs are too few to show that the rates differ. One bootstrap with `e5ea840c` succeeded although an older node was dropping packets.
 
+## Fix
+
+Every packet carries the highest version that all builds support of which its sender has heard, directly or not. One from `121a5fa5` lacks the field, and counts as 8.
+The first leader selects no higher version. A shard serves only after its voters, its witnesses and a shard of every site have responded, so the leader has heard of those.
+
+On real processes, with seven nodes in two sites, an older site, voter or spare was started early or late, and the command went to a node of either release.
+Older nodes were isolated in 5 of 6 runs before, and in none of 18 after. A cluster without older nodes still starts at 9.
+
+| Not chosen | Why |
+| --- | --- |
+| Start at the lowest version | Every new cluster would lack the fixes of version 9 until a finalization |
+| Refuse mixed releases in the command or its node | Either can be the older release |
+| Create nothing until every node has responded | A dead spare of a large site would block a bootstrap that succeeds today |
+
+**Cost.** One byte per packet. A cluster whose running nodes have heard of an older build starts at 8, even if that has been upgraded since, and needs a finalization.
+
+**Tests.** `TestNewClusterStartsAtAVersionThatAnIndirectPeerSupports` and `TestFirstBootstrapIsolatesNoSpareOfThePreviousRelease` fail without the fix.
+
 ## Still open
 
-No fix was attempted, and no test shows it yet. The first leader would have to know every node's supported versions, or the bootstrap
-would have to survey the nodes and refuse a new cluster with mixed releases. Starting at the lowest version instead would leave every new cluster
-without the fixes of version 9 until a finalization.
+In a large site, some shards need no response of a given node. If that first starts on `121a5fa5` after one of them serves, it cannot join until it is upgraded.
+With ten shards in a site, that happened in 4 of 4 runs, and not in the 2 in which the node started with the others. `TestKnownBugLargeClusterSelectsItsVersionBeforeEveryNodeHasStarted` shows the cause.

@@ -26,6 +26,8 @@ type versionGate struct {
 	saved     atomic.Uint32
 	// initial is the version of a cluster in which no node has saved one.
 	initial protocol.Version
+	// common limits initial to what every build supports of which this process has heard, also through other nodes.
+	common protocol.Version
 	// lastRejected limits the log to one line per unsupported version.
 	lastRejected protocol.Version
 	// err is a failed write, which is fatal.
@@ -34,7 +36,7 @@ type versionGate struct {
 
 // openVersionGate fails if the directory may hold a format outside supported. It writes nothing.
 func openVersionGate(fs disk.FS, logger *slog.Logger, supported protocol.VersionRange) (*versionGate, error) {
-	gate := &versionGate{fs: fs, logger: logger, supported: supported, initial: supported.Min}
+	gate := &versionGate{fs: fs, logger: logger, supported: supported, initial: supported.Min, common: supported.Max}
 	switch stored, err := storage.ReadAtomicFile(fs, clusterVersionFileName); {
 	case errors.Is(err, os.ErrNotExist):
 	case err != nil && !errors.Is(err, storage.ErrCorrupt):
@@ -73,11 +75,15 @@ func (gate *versionGate) admitVersion(version protocol.Version) bool {
 	return true
 }
 
+func (gate *versionGate) lowerCommonVersion(version protocol.Version) {
+	gate.common = min(gate.common, max(version, gate.supported.Min))
+}
+
 // initializeVersion must be called only once a local shard serves. The node has then heard a quorum or the shard's
 // registrars, so if it still has no version, neither have they.
 func (gate *versionGate) initializeVersion() {
 	if gate.getVersion() == 0 {
-		gate.admitVersion(gate.initial)
+		gate.admitVersion(min(gate.initial, gate.common))
 	}
 }
 
@@ -101,7 +107,7 @@ func (engine *Engine) initializeClusterVersion() {
 
 func (engine *Engine) sendVersionedPacket(to topology.NodeID, packet *protocol.Packet) {
 	packet.ClusterVersion, packet.ServingMapVersion = engine.GetClusterVersion(), engine.servingMapVersion
-	packet.LayoutHash = engine.getLayoutHash(to)
+	packet.LayoutHash, packet.CommonVersion = engine.getLayoutHash(to), engine.versionGate.common
 	engine.describeRecoveries(to, packet)
 	engine.config.Send(to, packet)
 }

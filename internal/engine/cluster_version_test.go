@@ -84,6 +84,36 @@ func TestOnlyANewClusterStartsAtTheHighestVersion(t *testing.T) {
 	}
 }
 
+func TestNewClusterStartsAtAVersionThatAnIndirectPeerSupports(t *testing.T) {
+	supported := protocol.SupportedVersions
+	for peerVersion, expected := range map[protocol.Version]protocol.Version{0: supported.Min, supported.Max: supported.Max, supported.Max + 1: supported.Max} {
+		startEngine := func(node topology.NodeID, send func(topology.NodeID, *protocol.Packet)) *Engine {
+			engine, err := New(Config{
+				FS: disk.NewMemoryFS(), Cluster: apitest.NewCluster(3, "fra"), Node: node, Logger: slog.New(slog.DiscardHandler),
+				Executor: &disk.QueueExecutor{}, Random: rand.New(rand.NewPCG(1, 1)), Send: send,
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return engine
+		}
+		leader := startEngine(0, nil)
+		intermediary := startEngine(1, func(to topology.NodeID, packet *protocol.Packet) {
+			if to == 0 {
+				leader.Receive(Time{}, 1, packet)
+			}
+		})
+		intermediary.Receive(Time{}, 2, &protocol.Packet{CommonVersion: peerVersion})
+		intermediary.RequestReports([]topology.NodeID{0})
+		if err := intermediary.Advance(Time{}); err != nil {
+			t.Fatal(err)
+		}
+		if leader.initializeClusterVersion(); leader.GetClusterVersion() != expected {
+			t.Errorf("peerVersion=%d: version=%d, expected %d", peerVersion, leader.GetClusterVersion(), expected)
+		}
+	}
+}
+
 func TestDamagedVersionFileIsRestoredFromPeers(t *testing.T) {
 	fs := disk.NewMemoryFS()
 	if _, err := fs.OpenFile(clusterVersionFileName); err != nil {

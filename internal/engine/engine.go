@@ -153,6 +153,7 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 	if !engine.admitLayout(from, packet) || !engine.versionGate.admitVersion(packet.ClusterVersion) || !engine.admitRecoveries(from, packet) {
 		return
 	}
+	engine.versionGate.lowerCommonVersion(packet.CommonVersion)
 	engine.raiseServingMapVersion(packet.ServingMapVersion)
 	for _, message := range packet.Replication {
 		engine.replicas.Receive(now.Monotonic, from, message)

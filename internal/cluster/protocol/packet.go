@@ -40,6 +40,8 @@ type Packet struct {
 	CopyMessages  []CopyMessage
 	// LayoutHash is the sender's topology.Cluster.HashLayout of the two sites. It is 0 between initial sites, and from an earlier build.
 	LayoutHash uint64
+	// CommonVersion is the highest that every build of which the sender has heard supports. It is 0 from an earlier build.
+	CommonVersion Version
 }
 
 // Reset empties the packet and keeps its capacity. It must precede decoding, which leaves the fields that an older sender
