@@ -33,6 +33,7 @@ func (s *settlement) locateCompactedDeletions() {
 			linesByPool[call.Request.Pool] = append(linesByPool[call.Request.Pool], call.LineNumber)
 		}
 	}
+	s.deletionLines = linesByPool
 	for _, shard := range s.result.Shards {
 		startMillis = min(startMillis, shard.KnownUntil.UnixMilli())
 	}
@@ -48,6 +49,16 @@ func (s *settlement) locateCompactedDeletions() {
 func (deletions *shardDeletions) mayHaveCompactedBetween(firstLine, lastLine int) bool {
 	index, _ := slices.BinarySearch(deletions.lineNumbers, firstLine)
 	return deletions.hasUnlistedPool || index < len(deletions.lineNumbers) && deletions.lineNumbers[index] < lastLine
+}
+
+// getFirstDeletionLine is getDeletionLine for the case that the first attempt of each deletion has taken effect.
+func (s *settlement) getFirstDeletionLine(pools []string) (lineNumber int) {
+	for _, pool := range pools {
+		if lines := s.deletionLines[pool]; len(lines) > 0 {
+			lineNumber = max(lineNumber, lines[0])
+		}
+	}
+	return lineNumber
 }
 
 // findLostEventPools collects the deleted pools of each id with an acknowledged write. No import restores their events.

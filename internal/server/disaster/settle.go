@@ -67,6 +67,8 @@ type settlement struct {
 	pools          map[string]*poolSum
 	// deletions has an element for each shard with a tombstone.
 	deletions map[topology.ShardID]*shardDeletions
+	// deletionLines has, by pool, the lines of its acknowledged and unanswered deletions in ascending order.
+	deletionLines map[string][]int
 	// startedAtMillis is the earliest known protocol.RecoveryReport.StartedAtMillis of the frozen shards.
 	startedAtMillis int64
 	// hasPendingWrite holds the ids whose confirm or extension got no response.

@@ -199,7 +199,7 @@ func (trace *useTrace) assignCall(use *idUse, index int, call *RecordedCall) (is
 	case len(trace.earlierPools) == 0:
 		return trace.assignEarlyCall(use, index, call)
 	case call.LineNumber < deletionLine || deletionLine == 0 && !followsAttempt:
-		return false, false
+		return false, followsAttempt && call.LineNumber > trace.getFirstDeletionLine(trace.earlierPools)
 	default:
 		isSelected = followsAttempt && deletionLine > 0
 		return isSelected, !isSelected
