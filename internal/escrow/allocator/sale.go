@@ -48,11 +48,11 @@ func (controller *saleController) executeSaleCall(current *call) {
 		return
 	}
 	switch sale := account.GetSale(); {
-	case found && (saved.IsApplied || !saved.HasSameParameters(requested)):
+	case found && saved.IsApplied:
 		current.isReplay = true
 		controller.completeSaleCall(pool, current)
 		return
-	case found:
+	case found: // A conflict waits too, since a lower stamp of the id can still replace the parameters.
 		current.isReplay = true
 		account.StartSaleAnnouncement()
 	case !sale.HasRoomFor(&requested):
@@ -84,11 +84,16 @@ func (controller *saleController) completeSaleCall(pool *pool, current *call) {
 	switch {
 	case pool.rights.Account.IsDeleted():
 		controller.calls.completeWithCode(current, protocol.CodePoolNotFound)
-	case !saved.HasSameParameters(protocol.MakeSaleCall(&current.request)):
+	case !hasSavedParameters(pool.rights.Account, &current.request):
 		controller.calls.completeWithCode(current, protocol.CodeIDConflict)
 	default:
 		controller.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Replayed: current.isReplay || saved.Shard != controller.shard})
 	}
+}
+
+func hasSavedParameters(account *ledger.Pool, request *protocol.Request) bool {
+	saved, _ := account.FindSaleCall(request.Query.SaleCallID)
+	return saved.HasSameParameters(protocol.MakeSaleCall(request))
 }
 
 // advanceSale returns the next deadline.
@@ -103,7 +108,7 @@ func (controller *saleController) advanceSale(pool *pool) time.Duration {
 			*announcement = saleAnnouncement{controller.newBroadcast(), account.GetSale(), max(now, announcement.startedAt+1), announcement.calls}
 		}
 		if !announcement.isFinished() {
-			controller.reportPendingSites(announcement)
+			controller.reportPendingSites(account, announcement)
 			return controller.repeatBroadcast(&announcement.broadcast, protocol.PoolNotice{
 				Pool: pool.name, Kind: protocol.PoolNoticeSale, QueryTerm: controller.Log.GetTerm(), QueriedAt: announcement.startedAt,
 				CreatedLimit: account.GetCreatedLimit(), Sale: announcement.sale,
@@ -119,10 +124,14 @@ func (controller *saleController) advanceSale(pool *pool) time.Duration {
 }
 
 // reportPendingSites responds to the calls that have timed out, or wait only for unreachable shards.
-func (controller *saleController) reportPendingSites(announcement *saleAnnouncement) {
+func (controller *saleController) reportPendingSites(account *ledger.Pool, announcement *saleAnnouncement) {
 	announcement.calls = slices.DeleteFunc(announcement.calls, func(waiting *call) bool {
 		if controller.now.Monotonic-waiting.arrivedAt >= timing.ShardCallTimeout || !slices.ContainsFunc(announcement.pendingShards, controller.outbox.IsReachable) {
-			controller.completeAsPending(waiting, &announcement.broadcast)
+			if hasSavedParameters(account, &waiting.request) {
+				controller.completeAsPending(waiting, &announcement.broadcast)
+			} else { // CodeRightsUnreachable would say that it is saved.
+				controller.calls.completeWithCode(waiting, protocol.CodeTimeout)
+			}
 		}
 		return !waiting.isParked
 	})
