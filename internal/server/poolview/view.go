@@ -98,7 +98,8 @@ func (view *View) GetDistribution(pool string) (Distribution, protocol.Code) {
 	notBefore := GetOldestCompleteTime()
 	calledAt := notBefore.Add(maxStaleness)
 	if view.isNewPool(pool) { // A script that creates a pool and sells from it thus sees those sales.
-		view.table.waitForReading(calledAt, calledAt.Add(statusTimeout))
+		notBefore = calledAt
+		view.table.waitForReading(notBefore, calledAt.Add(statusTimeout))
 	}
 	distribution, code := view.table.GetPool(pool, notBefore)
 	if distribution.Complete || code == protocol.CodePoolNotFound {

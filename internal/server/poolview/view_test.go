@@ -156,6 +156,21 @@ func TestStatusOfOwnNewPoolHasEveryEarlierGrant(t *testing.T) {
 	})
 }
 
+func TestStatusOfOwnNewPoolIsIncompleteWithoutAnEarlierGrant(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+		view, seller := cluster.newView(0), cluster.selectRemoteShard("show", 0)
+		view.ListPools(PoolFilter{})
+		cluster.createPool("show", 10)
+		view.RecordCreation("show")
+		time.Sleep(maxStaleness * 9 / 10)
+		cluster.setCounters(seller, protocol.PoolCounters{Pool: "show", Allocated: 3})
+		cluster.setUnreachable(seller, true)
+		if status, code := view.GetPool("show"); code != protocol.CodeOK || status.Limit != 10 || status.Complete {
+			t.Errorf("got code=%d and status=%+v, expected an incomplete status", code, status)
+		}
+	})
+}
+
 func TestOnlyTheOriginSaysNotFound(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		view, origin := cluster.newView(0), cluster.layout.GetOrigin("show")
