@@ -9,6 +9,25 @@
 A model that reviewed this showed on real processes that a later read could still overtake the confirm, in the turn in which a handoff's response unlocked the id. Waiting calls now run before the next event
 (`TestLateReadDoesNotOvertakeBlockedConfirm`).
 
-**Limit.** A confirm that gets `503` arrives anew with its repeat. For a change of leader, see [its own entry](bug-confirm-during-failover.md).
+For a change of leader, see [its own entry](bug-confirm-during-failover.md).
 
 **Test.** `TestConfirmBehindWaitingReleasePrecedesExpiry` failed before.
+
+## A wait of over 3 s
+
+**Found by** a model that tested the core, on real processes and on `121a5fa5` too. A sold-out pool's origin had no quorum, so a partial release waited. The confirm behind it reached the leader 8.7 s before `expires_at`,
+got `503 rights_unreachable` at each attempt, and `409 expired` when the fault ended: 5 of 12 holds.
+
+**Cause.** The leader discarded a blocked call after 3 s, and with it the time of its arrival. This entry had listed that as a limit. Routers keep a confirm only when its shard is silent.
+
+**Fix.** The leader keeps the first timely attempt of each confirm or extension, for up to 2 minutes, and sends no response. The router's own timeout then responds and detaches the call, which carries it across a change of leader.
+Further attempts still get `503` after 3 s, so repeats take no more slots than before.
+
+**Rejected without building.** If the router detached the call on the shard's `503`, the release could end, and the expiry run, between that response and the next copy. If the leader responded and kept the call, a change of leader would lose it.
+An unlimited wait would break the settlement's export, which begins only 3 minutes early.
+
+**Cost.** The first attempt gets `503 timeout` after 4 s, instead of `503 rights_unreachable` after 3 s. A wait of over 2 minutes still loses the confirm.
+
+**Test.** `TestTimelyCompletionOutlastsAWaitingRelease` failed on all 16 seeds. The finder's case now expires 0 of 12.
+
+The same model measured that a node keeps only 7,022 detached calls for each of three shards, where the documents promised 16,384. That sentence was never true, since the shards share one quota. It now says 16,384 in all.

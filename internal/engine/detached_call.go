@@ -10,35 +10,18 @@ import (
 // "Outages" in spec/expiry.md. A leader cannot distinguish the repeat of a timely confirm from a late confirm. The router
 // therefore keeps sending the original, with its time of receipt, after its caller has got a retryable response.
 
-const (
-	// maxDetachedCalls and MaxCalls together fit in slotBits.
-	maxDetachedCalls = 32768
-	// A settlement's export must begin this much earlier: see "Settle" in docs/runbook.md.
-	detachedCallTimeout = 2 * time.Minute
-)
+// maxDetachedCalls and MaxCalls together fit in slotBits.
+const maxDetachedCalls = 32768
 
 // detachedCalls counts the calls without a caller, by shard.
 type detachedCalls struct {
 	slots *quota.Table[*route]
 	// keys keeps a caller's repeats from taking further slots.
-	keys map[detachedCallKey]bool
-}
-
-type detachedCallKey struct {
-	id, releaseID string
-	scope         protocol.GrantScope
+	keys map[protocol.CompletionKey]bool
 }
 
 func newDetachedCalls() detachedCalls {
-	return detachedCalls{slots: quota.NewTable[*route](maxDetachedCalls), keys: map[detachedCallKey]bool{}}
-}
-
-func makeDetachedCallKey(request *protocol.Request) detachedCallKey {
-	key := detachedCallKey{id: request.ID, releaseID: request.ReleaseID}
-	if request.Scope != nil {
-		key.scope = *request.Scope
-	}
-	return key
+	return detachedCalls{slots: quota.NewTable[*route](maxDetachedCalls), keys: map[protocol.CompletionKey]bool{}}
 }
 
 // abandonCall responds with code to a call that its shard has not responded to. A confirm or an extension then continues as a
@@ -46,7 +29,7 @@ func makeDetachedCallKey(request *protocol.Request) detachedCallKey {
 func (router *router) abandonCall(current *call, code protocol.Code) {
 	original, detached := *current, &router.detached
 	router.respond(current, &protocol.Response{Code: code})
-	key := makeDetachedCallKey(&original.request)
+	key := original.request.MakeCompletionKey()
 	if original.isDetached || !original.request.Operation.PreventsExpiry() || detached.keys[key] || !detached.slots.HasRoom(original.home) {
 		return
 	}
@@ -69,6 +52,6 @@ func (current *call) updateDetachedAge(now time.Duration) {
 }
 
 func (detached *detachedCalls) releaseSlot(current *call) {
-	delete(detached.keys, makeDetachedCallKey(&current.request))
+	delete(detached.keys, current.request.MakeCompletionKey())
 	detached.slots.ReleaseSlot(current.home)
 }

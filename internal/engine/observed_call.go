@@ -25,7 +25,7 @@ func (engine *Engine) SubmitObserved(now Time, token uint64, submission *protoco
 func (current *call) hasTimedOut(now time.Duration) bool {
 	elapsed := now - current.startedAt
 	if current.isDetached {
-		return elapsed >= detachedCallTimeout
+		return elapsed >= timing.DetachedCallTimeout
 	}
 	return elapsed >= timing.NodeCallTimeout || current.options.timeout > 0 && elapsed >= current.options.timeout
 }

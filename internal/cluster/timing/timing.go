@@ -23,6 +23,9 @@ const (
 	ShardCallTimeout = 3 * time.Second
 	NodeCallTimeout  = 4 * time.Second
 	ProxyCallTimeout = 5 * time.Second
+	// DetachedCallTimeout applies to a confirm or an extension whose caller has got a retryable response.
+	// A settlement's export must begin this much earlier: see "Settle" in docs/runbook.md.
+	DetachedCallTimeout = 2 * time.Minute
 )
 
 // These repair lost messages.

@@ -45,7 +45,7 @@ func (raiser *limitRaiser) advanceDecreasePoll(pool *pool) time.Duration {
 	if poll == nil || poll.owner == nil {
 		return deadline.Never
 	}
-	raiser.calls.timeOutBlockedCalls(poll.owner, timing.ShardCallTimeout, protocol.CodeRightsUnreachable)
+	raiser.calls.timeOutBlockedCalls(poll.owner, nil, timing.ShardCallTimeout, protocol.CodeRightsUnreachable)
 	if poll.isFinished() || len(poll.owner.blockedCalls) == 0 || poll.limitVersion != account.GetRow().LimitVersion || account.IsDeleted() {
 		raiser.calls.completeWithCode(poll.owner, protocol.CodeOK)
 		poll.owner = nil

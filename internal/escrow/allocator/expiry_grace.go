@@ -66,6 +66,11 @@ func (leader *leader) isLateDuringGrace(current *call, record *ledger.Record) bo
 	return current.request.Operation.PreventsExpiry() && lateness >= timing.MaxFailoverTime && leader.now.Monotonic+leader.getTimeToDeadline(record) <= current.arrivedAt
 }
 
+// getAgeSinceReceipt includes the time that a detached call has spent at its router.
+func (leader *leader) getAgeSinceReceipt(current *call) time.Duration {
+	return current.request.DetachedAge + leader.now.Monotonic - current.arrivedAt
+}
+
 // admitDetachedCall reports whether the call's id is a hold from before its receipt. If not, it ends the call without an effect, because
 // a deletion may have freed the id since. The age covers a router whose wall clock is ahead, and the stamp a copy that was delayed.
 func (calls *callTable) admitDetachedCall(current *call) bool {
@@ -74,8 +79,7 @@ func (calls *callTable) admitDetachedCall(current *call) bool {
 	if calls.recordError(err) {
 		return false
 	}
-	age := request.DetachedAge + calls.now.Monotonic - current.arrivedAt
-	receivedAtMillis := min(request.ReceivedAtMillis, calls.now.WallMillis-age.Milliseconds())
+	receivedAtMillis := min(request.ReceivedAtMillis, calls.now.WallMillis-calls.getAgeSinceReceipt(current).Milliseconds())
 	if record.State != protocol.StateHeld || record.ExpiresAtMillis-record.TTLMillis > receivedAtMillis {
 		calls.completeWithCode(current, protocol.CodeTimeout)
 		return false

@@ -7,6 +7,8 @@ import (
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/base/quota"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
 // One pool gets at most half of each limit. A call that need not wait is subject to none of them.
@@ -170,15 +172,30 @@ func (calls *callTable) addBlockedCall(owner, current *call) {
 	owner.blockedCalls = slices.Insert(owner.blockedCalls, index, calls.takeSlot(owner.slotOwner, current))
 }
 
-// timeOutBlockedCalls responds to the calls blocked by one that has no timeout of its own.
-func (calls *callTable) timeOutBlockedCalls(owner *call, timeout time.Duration, code protocol.Code) {
+// timeOutBlockedCalls responds to the calls blocked by one that has no timeout of its own. record is that of the owner's id, or nil.
+//
+// The first attempt of a timely confirm or extension stays, because a repeat may be late. Its router responds to the caller, and
+// detaches it. The router's further copies get no response, which would end the detached call.
+func (calls *callTable) timeOutBlockedCalls(owner *call, record *ledger.Record, timeout time.Duration, code protocol.Code) {
+	firstCallers := map[protocol.CompletionKey]Caller{}
 	owner.blockedCalls = slices.DeleteFunc(owner.blockedCalls, func(blocked *call) bool {
-		isStale := !blocked.isInternal && calls.now.Monotonic-blocked.arrivedAt >= timeout
-		if isStale {
-			calls.releaseSlot(blocked)
+		if blocked.isInternal || calls.now.Monotonic-blocked.arrivedAt < timeout {
+			return false
+		}
+		isCopyOfFirst := false
+		if blocked.request.Operation.PreventsExpiry() && record != nil && record.State == protocol.StateHeld {
+			key := blocked.request.MakeCompletionKey()
+			firstCaller, isRepeat := firstCallers[key]
+			if !isRepeat && !calls.isOverdueFor(blocked, record) && calls.getAgeSinceReceipt(blocked) < timing.DetachedCallTimeout {
+				firstCallers[key] = blocked.caller
+				return false
+			}
+			isCopyOfFirst = isRepeat && firstCaller == blocked.caller
+		}
+		if calls.releaseSlot(blocked); !isCopyOfFirst {
 			calls.completeWithCode(blocked, code)
 		}
-		return isStale
+		return true
 	})
 }
 

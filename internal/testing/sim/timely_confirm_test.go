@@ -116,3 +116,45 @@ func TestDetachedCompletionHasNoEffectOnAFreedID(t *testing.T) {
 		scenario.require(state == protocol.StateExpired, "state=%v of a hold without a confirm or an extension, expected %v", state, protocol.StateExpired)
 	})
 }
+
+// The partial release waits for the stopped origin until after the hold's expiry. On seeds from 8, the hold's leader fails meanwhile.
+func TestTimelyCompletionOutlastsAWaitingRelease(t *testing.T) {
+	runSeeds(t, 16, func(t *testing.T, seed uint64) {
+		const ttl = 12 * time.Second
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{7}}, 4)
+		origin := scenario.GetCluster().GetOrigin(showPool)
+		home := topology.MakeShardID(0, (origin.GetIndex()+3)%7)
+		completion, expectedState := protocol.Request{Operation: protocol.OperationConfirm, ID: scenario.MakeHomedID(home)}, protocol.StateConfirmed
+		if seed%2 == 1 {
+			completion.Operation, completion.ReleaseID, completion.TTLMillis = protocol.OperationExtend, "payment", time.Hour.Milliseconds()
+			expectedState = protocol.StateHeld
+		}
+		dueAt := scenario.expectCode(protocol.CodeOK, 0, makeHold(completion.ID, 4, ttl)).End + ttl
+		scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeHomedID(home), 1))
+		scenario.RunFor(3 * time.Second)
+		scenario.stopShard(origin)
+		leader := scenario.GetLeader(home)
+		router, partialRelease := leader, makeRelease(completion.ID, "refund", 1)
+		if seed/2%2 == 1 || seed >= 8 {
+			router = topology.MakeNodeID(0, (origin.GetIndex()+2)%7)
+		}
+		scenario.Submit(router, partialRelease, nil)
+		scenario.RunFor(300 * time.Millisecond)
+		for isRepeated := true; isRepeated; isRepeated = seed/4%2 == 1 && scenario.GetTime() < dueAt {
+			attempt := scenario.submitOnce(router, completion)
+			scenario.require(attempt.Response.Code.IsRetryable(), "%v, expected a retryable response", attempt)
+		}
+		scenario.RunFor(dueAt + 5*time.Second - scenario.GetTime())
+		if seed >= 8 {
+			scenario.Crash(leader)
+			scenario.RunFor(5 * time.Second)
+		}
+		scenario.Heal()
+		scenario.RunFor(5 * time.Second)
+		scenario.expectCode(protocol.CodeOK, 0, completion)
+		scenario.expectCode(protocol.CodeOK, 0, partialRelease)
+		scenario.expectState(completion.ID, expectedState, 3)
+		scenario.expectCode(protocol.CodeOK, 0, makeRelease(completion.ID, "", 0))
+		scenario.finish()
+	})
+}
