@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
 	"time"
@@ -34,6 +35,17 @@ func newEventsCommand() *cobra.Command {
 	printer := &eventPrinter{flags: flags, query: client.EventQuery{Limit: api.MaxEventLimit}}
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if printer.isFollowing && flags.caFile != "" {
+			tlsConfig, err := flags.loadTLSConfig()
+			if err != nil {
+				return err
+			}
+			flags.connections = client.NewConnectionPool(tlsConfig)
+			defer flags.connections.CloseIdleConnections()
+			ctx, cancel := context.WithCancel(command.Context())
+			defer cancel()
+			go flags.watchCAFile(ctx, flags.connections.SetTLS, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+		}
 		return flags.runAction(command, nil, printer.printEvents)
 	}
 	command.Flags().StringVar(&printer.query.Site, "site", "", "the site whose events to print (default: that of --url)")

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -114,7 +115,7 @@ func runProxy(ctx context.Context, options proxyOptions, logger *slog.Logger) er
 	}
 	go func() { serveErrors <- server.Serve(listener) }()
 	if options.caFile != "" {
-		go options.watchCAFile(ctx, server, logger)
+		go options.watchCAFile(ctx, server.SetTLS, logger)
 	}
 	logger.Info("serving", "address", listener.Addr().String(), "monitor_address", options.monitorAddress, "urls", options.urls)
 	select {
@@ -128,11 +129,11 @@ func runProxy(ctx context.Context, options proxyOptions, logger *slog.Logger) er
 	return nil
 }
 
-func (values *endpointFlags) watchCAFile(ctx context.Context, server *proxy.Proxy, logger *slog.Logger) {
+func (values *endpointFlags) watchCAFile(ctx context.Context, setTLS func(*tls.Config), logger *slog.Logger) {
 	config.WatchFiles(ctx, []string{values.caFile}, func() error {
 		tlsConfig, err := values.loadTLSConfig()
 		if err == nil {
-			server.SetTLS(tlsConfig)
+			setTLS(tlsConfig)
 			logger.Info("CA file loaded", "path", values.caFile)
 		}
 		return err

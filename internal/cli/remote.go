@@ -58,6 +58,8 @@ type remoteFlags struct {
 	isJSON    bool
 	// waitsForStart applies --timeout to the first connection too, whose node may still be starting.
 	waitsForStart bool
+	// connections is set by a command that reloads --ca-file.
+	connections *client.ConnectionPool
 }
 
 // remote is what such a command works with.
@@ -140,7 +142,7 @@ func readTLSConfig(name, path string) (*tls.Config, error) {
 
 func (flags *remoteFlags) connectClient(ctx context.Context) (*client.Client, error) {
 	token, err := readToken(flags.tokenFile)
-	config := client.Config{Endpoints: flags.urls, Token: token}
+	config := client.Config{Endpoints: flags.urls, Token: token, Connections: flags.connections}
 	if err == nil {
 		config.TLS, err = flags.loadTLSConfig()
 	}
