@@ -31,7 +31,7 @@ That review also found a loss. If the only acknowledged call was a release from 
 The same guess chose between two quantities of one pool, and gave a confirm or an addition without a body to either grant.
 
 After the trace, each grant that only other lines prove is now compared with the id's other unanswered grants. If the responses contradict it and fit another, its lines are dropped. If they fit both, the command names both lines and changes nothing.
-An inherited record decides by itself. The comparison uses bounds on the units of each pool, not the search for a history, so it can call a pair ambiguous that an exact search would separate.
+An inherited record decides by itself, and an acknowledged grant owns its pool before an unanswered choice that lists it. The comparison uses bounds on the units of each pool, not the search for a history, so it can call a pair ambiguous that an exact search would separate.
 
 Cost: a file in which the guess was right is refused too, as by `121a5fa5`.
 

@@ -71,8 +71,10 @@ func (trace *useTrace) findUse(matches func(*idUse) bool) *idUse {
 	return found
 }
 
+// findPoolOwner prefers a use with a response, because the pools of an unanswered choice include the options that it has not taken.
 func (trace *useTrace) findPoolOwner(pools []string) *idUse {
-	return trace.findUse(func(use *idUse) bool { return hasCommonPool(use.pools, pools) })
+	return cmp.Or(trace.findUse(func(use *idUse) bool { return use.hasAnsweredDecision && hasCommonPool(use.pools, pools) }),
+		trace.findUse(func(use *idUse) bool { return hasCommonPool(use.pools, pools) }))
 }
 
 // findReportedUse is findPoolOwner for the items of a response. They include all pools of a granted cart, so an unproven cart

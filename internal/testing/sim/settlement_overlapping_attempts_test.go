@@ -65,7 +65,7 @@ func TestSettlementSelectsAnUnansweredGrantOnlyIfTheResponsesExcludeTheOthers(t 
 		"release_shows_pool":       {requests: []protocol.Request{makePoolGrant(id, "c", 3), single, release}},
 		"confirm_shows_quantity":   {requests: []protocol.Request{makePoolGrant(id, "a", 6), single, confirm}},
 		"confirm_shows_other_item": {requests: []protocol.Request{single, cart, confirm}},
-		"id_is_reused":             {requests: []protocol.Request{makeChoice(id, 3, 3, "a", "c"), cart, confirm, makeForcedDeletion("a"), makeForcedDeletion("b"), makePoolGrant(id, "c", 2)}},
+		"id_is_reused":             {requests: []protocol.Request{makeChoice(id, 3, 3, "a", "c"), cart, confirm, makeForcedDeletion("a"), makeForcedDeletion("b"), makePoolGrant(id, "c", 2), {Operation: protocol.OperationRelease, ID: id, ReleaseID: "refund", Pool: "c", Quantity: 1}}},
 		"exchange_shows_items":     {requests: []protocol.Request{makeCart(id, 0, 3, "a", "c"), cart, makeAmendment(id, "exchange", map[string]int64{"b": -3, "c": 3})}},
 	} {
 		t.Run(name, func(t *testing.T) {
