@@ -33,6 +33,9 @@ func CheckReservedNames(newRows []Row) error {
 		if pathname.IsReservedPoolName(row.Name) {
 			errs = append(errs, fmt.Errorf("line %d: name=%.80q must not end in a slash or a backslash and one of %s",
 				row.Line, row.Name, strings.Join(pathname.PoolRouteSegments, ", ")))
+		} else if row.isSubtotal {
+			errs = append(errs, fmt.Errorf("line %d: name=%.80q looks like a row of totals, and limit=%d is the sum of the rows above it: remove the row, or move a real pool to the top",
+				row.Line, row.Name, row.Limit))
 		}
 	}
 	return JoinErrors(errs)

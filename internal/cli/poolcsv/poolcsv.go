@@ -39,6 +39,7 @@ type Options struct {
 type Row struct {
 	Line         int
 	Name, Parent string
+	isSubtotal   bool
 	Limit        int64
 	OpensAt      time.Time
 	SiteWeights  map[string]int64
@@ -127,6 +128,7 @@ func (parser *rowParser) readRows() (table Table, err error) {
 	if len(errs) > 0 || len(table.Rows) == 0 {
 		return Table{}, cmp.Or(JoinErrors(errs), errors.New("the file has a header but no pools"))
 	}
+	markSubtotals(table.Rows)
 	if index := slices.IndexFunc(table.Rows, func(row Row) bool { return !norm.NFC.IsNormalString(row.Name) }); index >= 0 {
 		row := table.Rows[index]
 		table.Warnings = append(table.Warnings, fmt.Sprintf("line %d is the first whose name=%+q is not in Unicode form NFC: callers must send the same bytes", row.Line, row.Name))
