@@ -31,12 +31,13 @@ const (
 var (
 	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn, weightsColumn, windowsColumn, parentColumn}
 
-	numberLikePattern  = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
-	splitNumberPattern = regexp.MustCompile(`^\d{1,3},0\d\d$`)
-	timeLikePattern    = regexp.MustCompile(`(?i)\d:\d\d|\d[-/.]\d\d?[-/.]\d|\d ?[ap]m\b|\d[-. ]*` + monthPattern + `|\b` + monthPattern + `[-. ]+\d`)
-	zoneLikePattern    = regexp.MustCompile(`^(Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/|^(UTC|GMT|[ECMP]T|([A-Z]|A[CEKW]|NZ)[SD]T|[CEW]ES?T)\b|^[+-]\d\d?:\d\d$`)
-	zoneColumnPattern  = regexp.MustCompile(`^tz|timezone|^zone$|utc|gmt|offset`)
-	timeColumnPattern  = regexp.MustCompile(`open|onsale|sales?start|presale|^(start|begin|launch|golive|release)(s?(at|on|date|time|datetime)?)$`)
+	numberLikePattern   = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
+	splitNumberPattern  = regexp.MustCompile(`^\d{1,3},0\d\d$`)
+	timeLikePattern     = regexp.MustCompile(`(?i)\d:\d\d|\d[-/.]\d\d?[-/.]\d|\d ?[ap]m\b|\d[-. ]*` + monthPattern + `|\b` + monthPattern + `[-. ]+\d`)
+	zoneLikePattern     = regexp.MustCompile(`^(Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/|^(UTC|GMT|[ECMP]T|([A-Z]|A[CEKW]|NZ)[SD]T|[CEW]ES?T)\b|^[+-]\d\d?:\d\d$`)
+	zoneColumnPattern   = regexp.MustCompile(`^tz|timezone|^zone$|utc|gmt|offset`)
+	timeColumnPattern   = regexp.MustCompile(`open|onsale|sales?start|presale|^(start|begin|launch|golive|release)(s?(at|on|date|time|datetime)?)$`)
+	parentColumnPattern = regexp.MustCompile(`^(pool)?parent(pool)?(s|name|id)?$`)
 	// These names are misspelled columns even beside opens_at.
 	opensAtAliasPattern = regexp.MustCompile(`^(open(s|ing)?|onsale|sales?(start|open)s?)(at|on|date|time)?\d*$`)
 	windowsAliasPattern = regexp.MustCompile(`^(sales?|presale|time)?(window|schedule)s?\d*$`)
@@ -204,7 +205,7 @@ func (reader *tableReader) lacksOpening(cells []string) bool {
 }
 
 // checkIgnoredCells rejects what may be a misnamed opens_at or time_zone, since ignoring it would open the sale at another time.
-// It also rejects site_weights that a delimiter splits over two columns.
+// It also rejects a misnamed parent, whose limit would not apply, and site_weights that a delimiter splits over two columns.
 func (reader *tableReader) checkIgnoredCells(cells []string) error {
 	lacksOpening := reader.lacksOpening(cells)
 	lacksTime, lacksZone := !reader.hasColumn(opensAtColumn), !reader.hasColumn(timeZoneColumn) && !lacksOpening
@@ -213,6 +214,8 @@ func (reader *tableReader) checkIgnoredCells(cells []string) error {
 		case cell == "" || !isIgnored(column):
 		case index > 0 && reader.columns[index-1] == weightsColumn && weightLikePattern.MatchString(cell):
 			return fmt.Errorf("value=%.80q in column=%.80q may be a site weight: separate site_weights with spaces, or put quotes around them", cell, reader.header[index])
+		case !reader.hasColumn(parentColumn) && !reader.isColumnExempt[column] && parentColumnPattern.MatchString(column):
+			return fmt.Errorf("column=%.80q with value=%.80q may be a parent: rename it to parent, or pass --ignore-column %.80[1]q", reader.header[index], cell)
 		case lacksOpening && windowsAliasPattern.MatchString(column):
 			return fmt.Errorf("column=%.80q with value=%.80q may be a window: rename it to windows, or give it an unrelated name", reader.header[index], cell)
 		case lacksOpening && !lacksTime && opensAtAliasPattern.MatchString(column):

@@ -1,0 +1,16 @@
+# An import sold subtotals, and ignored a misnamed parent
+
+**Found by** a model that tested the clients, also on `121a5fa5`.
+
+**How it showed.** Rows named `berlin Total`, `Total seats` or `Gesamtergebnis` became pools on sale. A column `Parent pool` only caused a warning, so the sections were created without their venue's limit, which cannot be added later.
+
+**Cause.** Only a few whole English names counted as totals, and only the columns of times had a check for other spellings.
+
+**Fix.** A new pool is refused if its name has a spreadsheet's word for a total, and its limit is the sum of two or more rows above it. Neither sign suffices alone: `Total Recall` is a show, and an arena's limit can be the sum of its sections.
+A row that is another's parent is exempt. A column named like `parent` is refused while that one is missing, unless `--ignore-column` names it.
+
+**Limit.** The subtotal of a single row, or one in another language, still becomes a pool. No order names it, so it sells nothing.
+
+**Cost.** Such files need an edit or the option.
+
+**Tests.** `TestNewPoolMustNotBeASubtotal` and `TestMisnamedParentColumnIsRejected` failed before. The finder's case passes.
