@@ -137,7 +137,7 @@ type Release struct {
 }
 
 // Grant takes units from a pool or from all of a cart's, or returns ErrSoldOut. The result describes the grant as it was
-// first decided; GetGrant reads its current state.
+// first decided, with the request's Reference and Channel. GetGrant reads its current state, and a channel that came from the token.
 func (client *Client) Grant(ctx context.Context, request GrantRequest) (Grant, error) {
 	item := startItem("grant")
 	item.addName("id", request.ID)
