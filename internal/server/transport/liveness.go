@@ -139,11 +139,26 @@ func (peer *peer) getResponseTimeout() time.Duration {
 
 // needsRedial requires the mutex and a current connection.
 func (peer *peer) needsRedial() bool {
+	return peer.hasConnectionFailed(redialDelay, peer.getAcknowledgedDelay())
+}
+
+// needsRelay reports whether the link to a local peer has failed. A peer that is only slow must not get every frame twice.
+func (peer *peer) needsRelay(now time.Duration) bool {
+	if !peer.isUnresponsive.Load() {
+		return peer.isRelayRequested(now)
+	}
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	return peer.current == nil || peer.hasConnectionFailed(0, peer.getAcknowledgedDelay())
+}
+
+// getAcknowledgedDelay requires the mutex and a current connection.
+func (peer *peer) getAcknowledgedDelay() time.Duration {
 	if !peer.current.hasIntermediary {
-		return peer.hasConnectionFailed(redialDelay, slowPeerDelay)
+		return slowPeerDelay
 	}
 	nodeCount := len(peer.transport.layout.Load().peers[peer.site.index])
-	return peer.hasConnectionFailed(redialDelay, min(slowPeerDelay, time.Duration(nodeCount)*redialDelayPerNode))
+	return min(slowPeerDelay, time.Duration(nodeCount)*redialDelayPerNode)
 }
 
 // hasConnectionFailed reports whether the current connection is still unresponsive delay after its timeout, and for

@@ -26,28 +26,34 @@ func (conn stallingConn) Write(data []byte) (int, error) {
 
 func (conn stallingConn) WriteWithoutWaiting(data []byte) (int, error) { return conn.Write(data) }
 
+// startStallableLink starts all nodes, and returns the flag that stalls the direction between from and to.
+func (network *testNetwork) startStallableLink(from, to topology.NodeID) *atomic.Bool {
+	isStalled := &atomic.Bool{}
+	// Only from can dial the link, so every write in its direction passes stallingConn.
+	for id, peerID := range map[topology.NodeID]topology.NodeID{from: to, to: from} {
+		dial, peerAddress := getDialer(network.listeners[id]), network.file.Cluster.GetNode(peerID).PeerAddress
+		network.startNode(id, func(nodeConfig *Config) {
+			nodeConfig.dialContext = func(ctx context.Context, protocol, address string) (net.Conn, error) {
+				if address == peerAddress && id == to {
+					return nil, net.ErrClosed
+				}
+				conn, err := dial(ctx, protocol, address)
+				if err == nil && address == peerAddress {
+					conn = stallingConn{memoryConn: conn.(*memoryConn), isStalled: isStalled}
+				}
+				return conn, err
+			}
+		})
+	}
+	network.startAllNodes().requireResponse(from, to, testTimeout)
+	return isStalled
+}
+
 func TestOneWayStallInsideASiteIsRelayed(t *testing.T) {
 	fakeclock.RunTest(t, func(t *testing.T) {
 		network := newTestNetwork(t, networkOptions{siteCount: 1, nodesPerSite: 3, isInMemory: true})
-		other, isStalled := localNode+1, &atomic.Bool{}
-		otherAddress, localAddress := network.file.Cluster.GetNode(other).PeerAddress, network.file.Cluster.GetNode(localNode).PeerAddress
-		// Only localNode can dial the link, so every write in its direction passes stallingConn.
-		for id, peerAddress := range map[topology.NodeID]string{localNode: otherAddress, other: localAddress} {
-			dial := getDialer(network.listeners[id])
-			network.startNode(id, func(nodeConfig *Config) {
-				nodeConfig.dialContext = func(ctx context.Context, protocol, address string) (net.Conn, error) {
-					if address == peerAddress && id == other {
-						return nil, net.ErrClosed
-					}
-					conn, err := dial(ctx, protocol, address)
-					if err == nil && address == peerAddress {
-						conn = stallingConn{memoryConn: conn.(*memoryConn), isStalled: isStalled}
-					}
-					return conn, err
-				}
-			})
-		}
-		network.startAllNodes().requireResponse(localNode, other, testTimeout)
+		other := localNode + 1
+		isStalled := network.startStallableLink(localNode, other)
 
 		isStalled.Store(true)
 		for range 5 {

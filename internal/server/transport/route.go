@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -71,12 +72,17 @@ func (transport *Transport) receiveFrame(now time.Duration, sender *peer, header
 	if header.destination == transport.node {
 		transport.receive(source.id, payload, hasNext)
 	} else if destination := transport.getPeer(header.destination); destination != nil {
-		transport.routeFrame(now, destination, frameHeader{source: source.id, destination: destination.id, flags: header.flags & flagLinkFailed}, payload)
+		header = frameHeader{source: source.id, destination: destination.id, flags: header.flags & flagLinkFailed}
+		transport.routeFrame(now, destination, header, payload)
+		// The relay gets the frame from its own site, and so makes no further copy.
+		if sender.site != transport.ownSite && destination.site == transport.ownSite && destination.needsRelay(now) {
+			transport.forwardThroughLocalRelay(now, destination, header, payload)
+		}
 	}
 }
 
 // routeFrame sends a frame on its next hop. It cannot loop: it makes at most one hop in the source's
-// site, one to a third site, one to the destination's site, and one inside that.
+// site, one to a third site, one to the destination's site, and two inside that.
 func (transport *Transport) routeFrame(now time.Duration, destination *peer, header frameHeader, payload []byte) {
 	if destination.site == transport.ownSite {
 		destination.sendFrame(now, header, payload)
@@ -116,7 +122,7 @@ func (transport *Transport) routeFrame(now time.Duration, destination *peer, hea
 // selectNextHop returns the neighbour that gets a frame for another site.
 func (transport *Transport) selectNextHop(now time.Duration, destination *peer, source topology.NodeID) *peer {
 	// A response that retraces its request depends on no further node, and carries the acknowledgements.
-	if neighbour := destination.returnHop.getNeighbour(now); neighbour != nil && source == transport.node {
+	if neighbour := destination.returnHop.getNeighbour(now); neighbour != nil && source == transport.node && !neighbour.isRelayRequested(now) {
 		return neighbour
 	}
 	gateway := transport.selectGateway(now, destination.site)
@@ -160,14 +166,29 @@ func (transport *Transport) sendThroughLocalRelay(now time.Duration, destination
 	if int64(now) < nextSearch || !destination.nextSearchTime.CompareAndSwap(nextSearch, int64(now+holdCopyInterval)) || !site.searchLimiter.Allow() {
 		return
 	}
-	candidates := transport.layout.Load().gatewayOrders[site.index]
-	firstIndex := int(destination.searchCount.Add(1) % math.MaxInt32)
+	if relay := transport.selectLocalRelay(destination, int(destination.searchCount.Add(1)%math.MaxInt32)); relay != nil {
+		relay.sendFrame(now, header, payload)
+	}
+}
+
+// forwardThroughLocalRelay sends a copy of another site's frame through a third node of this site. Responses do not return
+// this way, so no search could end. Every frame goes to one relay, because a path that delivers only some would keep the
+// source from dialling the destination.
+func (transport *Transport) forwardThroughLocalRelay(now time.Duration, destination *peer, header frameHeader, payload []byte) {
+	if relay := cmp.Or(destination.returnHop.getNeighbour(now), transport.selectLocalRelay(destination, 0)); relay != nil {
+		relay.sendFrame(now, header, payload)
+	}
+}
+
+// selectLocalRelay returns the first responsive node of this site from firstIndex on, other than destination, or nil.
+func (transport *Transport) selectLocalRelay(destination *peer, firstIndex int) *peer {
+	candidates := transport.layout.Load().gatewayOrders[transport.ownSite.index]
 	for offset := range candidates {
 		if relay := candidates[(firstIndex+offset)%len(candidates)]; relay != destination && !relay.isUnresponsive.Load() {
-			relay.sendFrame(now, header, payload)
-			return
+			return relay
 		}
 	}
+	return nil
 }
 
 // selectGateway keeps the gateways of a site connected, and returns the first that works and is not slow,
