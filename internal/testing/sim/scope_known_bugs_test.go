@@ -38,3 +38,15 @@ func TestKnownBugFeedShowsTheEventsOfAGrantThatAnAmendmentHasHidden(t *testing.T
 		}
 	})
 }
+
+// See journal/bug-three-small-differences-in-clients.md.
+func TestKnownBugSoldOutChoiceHasTheScopeOfItsFirstOption(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "-> ok", func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 10)
+		scenario.createPoolAt(0, "other", 10)
+		id := scenario.MakeID(0)
+		scenario.expectCode(protocol.CodeSoldOut, 0, makeChoice(id, 11, 11, showPool, "other"))
+		scenario.expectCode(protocol.CodeOutOfScope, 0, protocol.Request{Operation: protocol.OperationGetGrant, ID: id, Scope: &protocol.GrantScope{PoolPrefix: showPool}})
+	})
+}
