@@ -123,18 +123,10 @@ func (s *settlement) addRecordedPools() error {
 	return nil
 }
 
-// addProvenDeletions applies an unanswered deletion if the last later response about its pool is pool_not_found, or the reuse of one of its ids.
+// addProvenDeletions applies an unanswered deletion if the last later response about its pool is pool_not_found.
 func (s *settlement) addProvenDeletions() {
-	isAttempted, proofLines, lastGrants := map[string]bool{}, map[string]int{}, map[string]*RecordedCall{}
+	isAttempted, proofLines := map[string]bool{}, map[string]int{}
 	for index := range s.options.Calls {
-		if call := &s.options.Calls[index]; call.Request.Operation == protocol.OperationGrant && (call.IsSuccess() || call.IsSoldOut()) {
-			for _, pool := range s.listErasedPools(lastGrants[call.Request.ID], call) {
-				if isAttempted[pool] {
-					proofLines[pool] = cmp.Or(proofLines[pool], call.LineNumber)
-				}
-			}
-			lastGrants[call.Request.ID] = call
-		}
 		switch call, request := &s.options.Calls[index], &s.options.Calls[index].Request; {
 		case request.Operation == protocol.OperationDeletePool && call.IsUncertain():
 			isAttempted[request.Pool], s.getPool(request.Pool).hasUncertainDeletion = true, true
@@ -153,18 +145,6 @@ func (s *settlement) addProvenDeletions() {
 			pool.IsDeleted, pool.deletionLine = true, cmp.Or(pool.deletionLine, lineNumber)
 		}
 	}
-}
-
-// listErasedPools returns the pools of previous, if the response to next shows that their id was decided anew. A line without
-// a body can be a mistaken success, and one without a lasting pool can be a frozen shard's replay of an erased grant.
-func (s *settlement) listErasedPools(previous, next *RecordedCall) []string {
-	if previous == nil || next.Response == nil || !s.hasLastingPool(s.listDecidedPools(&next.ImportedCall)) {
-		return nil
-	}
-	if pools := s.listDecidedPools(&previous.ImportedCall); !includesPools(pools, listPoolNames(next.Request.ListItems())) {
-		return pools
-	}
-	return nil
 }
 
 // listLineage returns a pool and its ancestors.
