@@ -21,6 +21,10 @@ type listedSaleCall struct {
 	firstLine, successLine int
 }
 
+func (call *listedSaleCall) hasSucceededBefore(other *listedSaleCall) bool {
+	return call.successLine != 0 && call.successLine < other.firstLine
+}
+
 // saleEvidence is what orders a call that only the file has against those that the shards have.
 type saleEvidence struct {
 	startedAtMillis int64
@@ -128,7 +132,9 @@ func (evidence saleEvidence) stampLostCalls(known map[[16]byte]protocol.SaleCall
 	if len(known) > 0 {
 		inForce := slices.MaxFunc(slices.Collect(maps.Values(known)), protocol.CompareSaleCalls)
 		index := slices.IndexFunc(listed, func(call *listedSaleCall) bool { return call.IDHash == inForce.IDHash })
-		isSuperseded := index >= 0 && evidence.isLaterClose(last, listed[index], &inForce)
+		isSuperseded := inForce.IsClose() && slices.ContainsFunc(listed, func(call *listedSaleCall) bool {
+			return evidence.isLaterClose(last, call, known[call.IDHash])
+		})
 		if index >= 0 && !isSuperseded && !last.HasSameParameters(inForce) && evidence.isOrderAmbiguous(last, listed[index], &inForce) {
 			return nil, fmt.Errorf("line=%d id=%q is ambiguous: no shard has it, and it can precede or follow id=%q of line=%d. Remove its lines. "+
 				"If it must be in force, send it again: a close before the settlement, any other call after it", last.successLine, last.ID, listed[index].ID, listed[index].firstLine)
@@ -186,16 +192,17 @@ func selectLastCall(calls []*listedSaleCall) *listedSaleCall {
 	})
 }
 
-// isLaterClose recognizes a close from between two recoveries that no settlement separates. Its first line is no replay.
-func (evidence saleEvidence) isLaterClose(lost, known *listedSaleCall, saved *protocol.SaleCall) bool {
-	return saved.IsClose() && evidence.knownUntilMillis > 0 && saved.TimeMillis > evidence.knownUntilMillis && known.firstLine > lost.successLine
+// isLaterClose recognizes a close from between two recoveries that no settlement separates, unless it had succeeded before lost.
+// It need not be in force, since the repeat of a lost close can have a higher stamp.
+func (evidence saleEvidence) isLaterClose(lost, known *listedSaleCall, saved protocol.SaleCall) bool {
+	return saved.IsClose() && evidence.knownUntilMillis > 0 && saved.TimeMillis > evidence.knownUntilMillis && !known.hasSucceededBefore(lost)
 }
 
 // isOrderAmbiguous reports whether the lines of a lost and a known call contradict the order that the stamp of the known one implies.
 func (evidence saleEvidence) isOrderAmbiguous(lost, known *listedSaleCall, saved *protocol.SaleCall) bool {
 	switch {
 	case evidence.isSinceRecovery(saved):
-		return known.successLine != 0 && known.successLine < lost.firstLine
+		return known.hasSucceededBefore(lost)
 	case evidence.isFirstTotalLoss: // The later line is a replay. That inference may close a pool, but never opens one.
 		return known.firstLine > lost.successLine && !lost.IsClose()
 	default:

@@ -59,9 +59,9 @@ func (history *saleHistory) sendRandomCalls(requests []protocol.Request, isFroze
 }
 
 // loseRandomCalls loses the calls from now on. An unanswered one that is lost counts as never executed.
-func (history *saleHistory) loseRandomCalls(requests []protocol.Request) {
+func (history *saleHistory) loseRandomCalls(requests []protocol.Request, isFrozen bool) {
 	savedCount := len(history.saved)
-	history.sendRandomCalls(requests, false)
+	history.sendRandomCalls(requests, isFrozen)
 	history.saved = history.saved[:savedCount]
 	history.executed = slices.DeleteFunc(history.executed, func(request protocol.Request) bool {
 		return history.successLines[request.Query.SaleCallID] == 0 && !slices.ContainsFunc(history.saved, func(saved protocol.SaleCall) bool {
@@ -70,7 +70,8 @@ func (history *saleHistory) loseRandomCalls(requests []protocol.Request) {
 	})
 }
 
-func generateSaleHistory(seed uint64) *saleHistory {
+// generateSaleHistory loses every shard again before the settlement if hasFurtherLoss is set.
+func generateSaleHistory(seed uint64, hasFurtherLoss bool) *saleHistory {
 	random := rand.New(rand.NewPCG(seed, 0))
 	history := &saleHistory{random: random, firstLines: map[string]int{}, successLines: map[string]int{}, nowMillis: 1e12, listsEveryAttempt: seed%4 > 0}
 	makeRequests := func(prefix string) (requests []protocol.Request) {
@@ -81,11 +82,17 @@ func generateSaleHistory(seed uint64) *saleHistory {
 		return requests
 	}
 	if history.evidence.isFirstTotalLoss = random.IntN(2) == 0; !history.evidence.isFirstTotalLoss {
-		history.loseRandomCalls(makeRequests("omitted-")) // An earlier settlement has omitted these.
+		history.loseRandomCalls(makeRequests("omitted-"), false) // An earlier settlement has omitted these.
 	}
 	requests := makeRequests("call-")
 	history.sendRandomCalls(requests, false)
-	history.loseRandomCalls(requests)
+	knownUntilMillis := history.nowMillis
+	if history.loseRandomCalls(requests, false); hasFurtherLoss {
+		history.evidence = saleEvidence{knownUntilMillis: knownUntilMillis}
+		requests = append(requests, makeRequests("frozen-")[:2]...)
+		history.sendRandomCalls(requests, true)
+		history.loseRandomCalls(requests, true)
+	}
 	history.evidence.startedAtMillis = history.nowMillis + 1
 	history.sendRandomCalls(requests, true)
 	return history
@@ -108,12 +115,20 @@ func findCallInForce(sales []protocol.Sale) (inForce *protocol.SaleCall) {
 }
 
 func TestRandomSaleHistoriesEndInTheirTrueStateOrSellLess(t *testing.T) {
+	checkRandomSaleHistories(t, false)
+}
+
+func TestRandomSaleHistoriesWithAFurtherLossEndInTheirTrueStateOrSellLess(t *testing.T) {
+	checkRandomSaleHistories(t, true)
+}
+
+func checkRandomSaleHistories(t *testing.T, hasFurtherLoss bool) {
 	rankRestriction := func(call *protocol.SaleCall) int {
 		return slices.Index([]bool{call.IsOpen, call.IsSchedule, call.IsClose()}, true)
 	}
 	outcomeCounts := map[string]int{}
 	for seed := range uint64(30_000) {
-		history := generateSaleHistory(seed)
+		history := generateSaleHistory(seed, hasFurtherLoss)
 		if len(history.executed) == 0 {
 			continue
 		}

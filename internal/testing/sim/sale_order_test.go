@@ -149,6 +149,18 @@ func TestRepeatOfALostOpenAtAnAddedSiteUndoesNoCloseAfterAFurtherLoss(t *testing
 	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
 }
 
+// The repeat has the highest stamp, and the further loss hides that it is from after a recovery.
+func TestRepeatOfALostCloseHidesNoLaterCloseAfterAFurtherLoss(t *testing.T) {
+	t.Parallel()
+	scenario, lost := loseCallsBeforeAddition(t, 1, false, protocol.OperationClosePool, protocol.OperationOpenPool)
+	closing := scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+	repeat := scenario.recordWrite(0, lost[0].Request)
+	scenario.RunFor(witnessDelay)
+	scenario.replaceSite(0)
+	scenario.settle(makeFile(lost[0], lost[1], closing, repeat))
+	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
+}
+
 // The open is sent until it succeeds, which may be after the settlement.
 func TestRepeatOfALostCloseUndoesNoNewOpenAtAnAddedSite(t *testing.T) {
 	t.Parallel()
@@ -191,6 +203,20 @@ func TestOpenAtASurvivingAddedSiteStaysInForce(t *testing.T) {
 		scenario.settle(makeFile(lines...))
 		scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
 	}
+}
+
+// The site has no units, so the settlement does not count it as a survivor.
+func TestOpenAtAnAddedSiteWithoutUnitsStaysInForce(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+	addedSite := scenario.AddSite(3)
+	scenario.finishGrowth()
+	scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
+	open := scenario.recordWrite(addedSite, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", addedSite))
+	scenario.RunFor(witnessDelay)
+	scenario.replaceSite(0)
+	scenario.settle(makeFile(open))
+	scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
 }
 
 func TestPendingCloseUndoesNoOpenOfASurvivingAddedSite(t *testing.T) {
