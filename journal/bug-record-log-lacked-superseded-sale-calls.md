@@ -13,3 +13,6 @@ A record is limited to 64 KiB, so the superseded calls are split by size.
 **Cost.** A shard that starts its part of a pool saves the pool's earlier calls once, at about 35 bytes each without windows. Stamps that a shard gained under `121a5fa5` stay unsaved.
 
 **Test.** `TestSecondTotalLossInheritsACallThatTheFirstSettlementSuperseded`, `TestSuccessorInheritsEverySaleCallWithItsLowestStamp`. The first case, with 618 lines on 60 pools, now has no refused line and no wrong pool.
+
+**Review.** On real processes, another model cut off an upgraded site beside one on `121a5fa5`, so that it learned of 63 calls per pool at once, with 16 windows each. The feeds had no surplus event, and were the same after a rollback.
+Compaction freed deleted pools. Both builds restored the cluster from their own backup, and no repeat of a superseded call opened a pool.

@@ -102,6 +102,11 @@ overrides an earlier open instead of being refused. After a further loss, a file
 **Tests.** [repeats.pml](../spec/repeats.pml), `TestRepeatOfALostOpenAtAnAddedSiteUndoesNoCloseAfterAFurtherLoss`, `TestRepeatOfALostCloseUndoesNoNewOpenAtAnAddedSite`, `TestRepeatOfALostCloseUndoesNoLostOpenBesideAnAddedSite` and `TestFirstUnitsOfALinkCarryTheSaleAfterARecovery`.
 The earlier tests of an added site required the repeat's success, and now accept its refusal. On real processes the closed pool no longer sells, and the run on 80 pools that had four wrong ones has none.
 
+**Review.** Another model restored and settled a cluster on real processes, and added a site. Every node took opens, closes, schedules and placements of 28 pools while both sites were up.
+With the first site down, the added one refused an open only for pools of which it could sell nothing. So did it between a further recovery and its settlement.
+Of six random runs on 80 pools, one [left a closed pool selling](bug-repeated-close-hid-a-later-close.md). Three of the replaced tests fail without the rule for added shards.
+They had lost the case of a surviving site without units, which is now `TestOpenAtAnAddedSiteWithoutUnitsStaysInForce`.
+
 ## What no settlement can decide
 
 A settlement sees the surviving records and the file. In each row both histories leave the same of both, so any rule is wrong in one of them.
@@ -113,6 +118,7 @@ A settlement sees the surviving records and the file. In each row both histories
 | An unanswered close, an open, and the close's success | The attempt was dropped, and the success is last | The attempt executed, and the success is a replay | It stays closed: `TestKnownBugReplayOfALostCloseUndoesALostOpen` |
 
 Only more input separates them. A stamp in the response's body would separate the last two, but a replay has to keep the body that `121a5fa5` returned, and a line needs no body.
+A line could also carry the response's replay header, which separates these histories. The file has no member for it, and that was not tried.
 
 A frozen shard without a survivor likewise has the same state for a new close and for the repeat of a lost one, so it cannot mark only the repeat as a replay.
 It could save both and respond `503` until the settlement. That was not tried: every close of a restored pool would fail, to correct one header.

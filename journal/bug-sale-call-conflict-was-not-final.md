@@ -11,3 +11,5 @@
 **Cost.** During a cut, a conflicting call gets `503` instead of `422` at a shard that has not announced that id itself.
 
 **Test.** `TestSaleCallGetsNoConflictBeforeItsStampIsFinal`.
+
+**Review.** Another model read the change, and saw the test fail without it. On real processes, a conflict with a finished call got `422` at every node of a cluster with one site on `121a5fa5`.
