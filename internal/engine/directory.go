@@ -26,8 +26,8 @@ type route struct {
 	isHalted   bool
 	// promptCallStart is the start of the newest forwarded call whose response took less than timing.CallResendInterval.
 	promptCallStart time.Duration
-	// closedRefusalCount is from the last protocol.CodeStaleCall.
-	closedRefusalCount uint64
+	// These are from the last protocol.CodeStaleCall.
+	closedRefusalCount, deletionTick uint64
 	// admission limits pendingCount, the number of calls with an id that this node has at the shard.
 	pendingCount int
 	admission    admission

@@ -63,6 +63,8 @@ type call struct {
 	// isStale is set from a protocol.CodeStaleCall until the next send. staleCount counts those responses.
 	isStale    bool
 	staleCount uint8
+	// deletionTick changes only with id: an earlier copy may have been executed before a later tick.
+	deletionTick uint64
 	// isDetached is set once the caller has had its response: see abandonCall.
 	isDetached bool
 }
@@ -155,6 +157,7 @@ func (router *router) startCallWithOptions(token uint64, request *protocol.Reque
 		router.calls = append(router.calls, call{})
 	}
 	router.calls[slot] = call{id: router.takeCallID(slot), token: token, request: *request, options: options, route: home, home: home, isMeasured: isMeasured, startedAt: now}
+	router.calls[slot].deletionTick = home.deletionTick
 	if request.IsRemote {
 		router.calls[slot].id |= remoteCallFlag
 	}
@@ -223,7 +226,7 @@ func (router *router) sendCall(current *call) {
 
 func (current *call) makeForwardedRequest(isStandby bool) protocol.ForwardedRequest {
 	forwarded := protocol.ForwardedRequest{CallID: current.id, Shard: current.route.shard, Request: current.request, IsStandby: isStandby}
-	forwarded.Request.NextRefusalNumber = current.route.closedRefusalCount + 1
+	forwarded.Request.NextRefusalNumber, forwarded.Request.NextDeletionTick = current.route.closedRefusalCount+1, current.deletionTick+1
 	return forwarded
 }
 
@@ -256,6 +259,7 @@ func (router *router) completeCall(id uint64, response *protocol.Response) {
 		current.state = callUnsent
 	case response.Code == protocol.CodeStaleCall:
 		current.isStale, current.route.closedRefusalCount = true, response.ClosedRefusalCount
+		current.deletionTick, current.route.deletionTick = response.DeletionTick, response.DeletionTick
 		router.markReady(current)
 	case isRaise(&current.request):
 		router.advanceRaise(current, response)

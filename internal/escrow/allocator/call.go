@@ -83,7 +83,7 @@ func (calls *callTable) failForPool(current *call, pool *pool, code protocol.Cod
 }
 
 // admitCall reports whether a call may run now. Otherwise it has blocked the call behind the owner of its id, refused it as
-// outside its scope, or repeated the result of an earlier copy or attempt.
+// stale or outside its scope, or repeated the result of an earlier copy or attempt.
 func (calls *callTable) admitCall(current *call) bool {
 	if calls.ledger.IsFrozen() && calls.deferUntilSettled(current) {
 		return false
@@ -93,6 +93,9 @@ func (calls *callTable) admitCall(current *call) bool {
 		return false
 	}
 	if current.request.DetachedAge != 0 && !calls.admitDetachedCall(current) {
+		return false
+	}
+	if ledger.IsWriteToGrant(&current.request) && !calls.admitWriteToGrant(current) {
 		return false
 	}
 	if current.request.Scope != nil && !calls.admitScope(current) {

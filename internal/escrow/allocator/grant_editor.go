@@ -38,7 +38,7 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 	case !found || record.IsAdjustment:
 		editor.calls.completeWithCode(current, protocol.CodeGrantNotFound)
 	case operation == protocol.OperationExpire:
-		if remaining := editor.getTimeToExpiry(&record); remaining <= 0 {
+		if remaining := editor.getTimeToExpiry(id, &record); remaining <= 0 {
 			editor.releaser.releaseUnits(current, &record, record.Remaining)
 		} else if record.DeadlineMillis == 0 {
 			editor.ledger.SaveDeadline(id, &record)

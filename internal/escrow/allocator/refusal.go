@@ -84,7 +84,13 @@ func (calls *callTable) saveRefusal(current *call, response *protocol.Response) 
 func (calls *callTable) rejectStaleCall(current *call, channel string) bool {
 	isStale := !current.isRestarted && (calls.ledger.IsBelowCallWatermark(current.caller) || calls.mayPrecedeClosedRefusal(&current.request, channel))
 	if isStale {
-		calls.completeCall(current, &protocol.Response{Code: protocol.CodeStaleCall, ClosedRefusalCount: calls.ledger.GetClosedRefusalCount()})
+		calls.completeAsStale(current)
 	}
 	return isStale
+}
+
+func (calls *callTable) completeAsStale(current *call) {
+	calls.completeCall(current, &protocol.Response{
+		Code: protocol.CodeStaleCall, ClosedRefusalCount: calls.ledger.GetClosedRefusalCount(), DeletionTick: calls.ledger.GetDeletionTick(),
+	})
 }

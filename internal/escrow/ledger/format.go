@@ -193,6 +193,8 @@ type DeletionRow struct {
 	HasStaleHolds bool
 	// FreedGeneration counts the purged pools whose event retention has ended.
 	FreedGeneration uint64
+	// Tick is the reading of the deletion clock, and TombstoneTick its reading at the last tombstone.
+	Tick, TombstoneTick uint64
 }
 
 // ClockRow is a leader's reading of the shard's time: see spec/expiry.md.

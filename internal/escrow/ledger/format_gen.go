@@ -350,13 +350,15 @@ func (z *ClockRow) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z DeletionRow) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *DeletionRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendBool(o, z.HasStaleHolds)
 	o = msgp.AppendUint64(o, z.FreedGeneration)
+	o = msgp.AppendUint64(o, z.Tick)
+	o = msgp.AppendUint64(o, z.TombstoneTick)
 	return
 }
 
@@ -393,6 +395,22 @@ func (z *DeletionRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Tick, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tick")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TombstoneTick, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TombstoneTick")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -406,8 +424,8 @@ func (z *DeletionRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z DeletionRow) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+func (z *DeletionRow) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

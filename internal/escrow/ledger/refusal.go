@@ -29,14 +29,14 @@ func (ledger *Ledger) SaveRefusal(request *protocol.Request, refusal Result) {
 	if err != nil || markerErr != nil || saved.Code != 0 {
 		return
 	}
-	marker.isClosed = marker.isClosed || isWriteToGrant(request)
+	marker.isClosed = marker.isClosed || IsWriteToGrant(request)
 	ledger.putRefusalMarker(request.ID, marker)
 	ledger.store.PutRecord(GetRefusalKey(request), encodeResult(refusal))
 }
 
 // CloseID is SaveRefusal for a refusal that lasts only as long as its grant. It ignores a request that is no write to a grant.
 func (ledger *Ledger) CloseID(request *protocol.Request) {
-	if !isWriteToGrant(request) {
+	if !IsWriteToGrant(request) {
 		return
 	}
 	if marker, _, err := ledger.getRefusalMarker(request.ID); err == nil && !marker.isClosed {
@@ -45,7 +45,8 @@ func (ledger *Ledger) CloseID(request *protocol.Request) {
 	}
 }
 
-func isWriteToGrant(request *protocol.Request) bool {
+// IsWriteToGrant reports whether the request changes whichever grant has its id.
+func IsWriteToGrant(request *protocol.Request) bool {
 	switch request.Operation {
 	case protocol.OperationConfirm, protocol.OperationExtend, protocol.OperationRelease, protocol.OperationCancel, protocol.OperationAmend:
 		return true

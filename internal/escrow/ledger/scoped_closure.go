@@ -60,7 +60,7 @@ func mayGrantInScope(request *protocol.Request, scope protocol.GrantScope) bool 
 // unused id saves the closure for request.Scope, after which the id stays unused for that scope even if record isOutOfScope.
 // Unless hasSpace is set, it saves nothing, and the caller must refuse every write to an unused id.
 func (ledger *Ledger) ResolveScopedID(request *protocol.Request, record *Record, isOutOfScope, hasSpace bool) (scopedID string, err error) {
-	isUnused, isWrite := record.Outcome == 0, isWriteToGrant(request)
+	isUnused, isWrite := record.Outcome == 0, IsWriteToGrant(request)
 	isNewAdjustment := isUnused && request.Operation == protocol.OperationAdjust // It conflicts with a cancel of its scope.
 	if !isUnused && !isOutOfScope && record.Outcome != protocol.OutcomeCancelled && !record.IsAdjustment ||
 		!isWrite && !isNewAdjustment && request.Operation != protocol.OperationGetGrant {

@@ -1,0 +1,64 @@
+package allocator
+
+import (
+	"strings"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
+)
+
+// "Freed ids" in spec/adjustments.md.
+
+// maxStaleWrites bounds the memory of leader.staleWrites. A dropped entry can only make a call stale once more.
+const maxStaleWrites = 1 << 16
+
+// staleWrite lets the repeat of a stale write pass, however many other pools are deleted during its round trip.
+type staleWrite struct {
+	// tick is new with the stale response, so a call that carries it began afterwards.
+	tick uint64
+	// writeTombstoneTick is the tombstone tick at the id's first write since then. The next tombstone may free that write's result.
+	writeTombstoneTick uint64
+	hasWrite           bool
+	// awaitedUntil postpones the expiry of the id's hold, if the stale call was a timely confirm or extension.
+	awaitedUntil time.Duration
+}
+
+// admitWriteToGrant reports whether no deletion can have freed the result of another copy or attempt of the call. If one can, it
+// responds that the call is stale.
+func (calls *callTable) admitWriteToGrant(current *call) bool {
+	id, nextTick, tombstoneTick := current.request.ID, current.request.NextDeletionTick, calls.ledger.GetTombstoneTick()
+	entry, isValid := calls.staleWrites[id]
+	isValid = isValid && (!entry.hasWrite || entry.writeTombstoneTick == tombstoneTick)
+	// admitDetachedCall has checked a detached call. A leader of an earlier release can lower the clock below a router's reading.
+	isAdmitted := nextTick == 0 || current.isRestarted || current.request.DetachedAge != 0 ||
+		nextTick <= calls.ledger.GetDeletionTick()+1 && (nextTick > tombstoneTick || isValid && nextTick > entry.tick)
+	switch {
+	case isAdmitted && isValid:
+		entry.hasWrite, entry.writeTombstoneTick = true, tombstoneTick
+		calls.putStaleWrite(id, entry)
+	case !isAdmitted:
+		if !isValid {
+			entry = staleWrite{tick: calls.ledger.AdvanceDeletionClock(), awaitedUntil: entry.awaitedUntil}
+		}
+		if current.request.Operation.PreventsExpiry() && calls.isTimely(current) {
+			entry.awaitedUntil = calls.now.Monotonic + timing.ExpiryGracePeriod
+		}
+		calls.putStaleWrite(id, entry)
+		calls.completeAsStale(current)
+	}
+	return isAdmitted
+}
+
+func (calls *callTable) putStaleWrite(id string, entry staleWrite) {
+	if len(calls.staleWrites) >= maxStaleWrites {
+		clear(calls.staleWrites)
+	}
+	calls.staleWrites[strings.Clone(id)] = entry // id may be part of a large request buffer.
+}
+
+// isTimely ignores staleWrite.awaitedUntil, so that stale calls cannot postpone an expiry forever.
+func (calls *callTable) isTimely(current *call) bool {
+	record, _, err := calls.ledger.GetRecord(current.request.ID)
+	return !calls.recordError(err) && record.State == protocol.StateHeld && calls.now.Monotonic+calls.getTimeToGraceEnd(&record) > current.arrivedAt
+}

@@ -1,0 +1,77 @@
+package allocator
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
+)
+
+// renewStaleCall expects that request is stale, and returns its router's repeat.
+func (shard *singleShard) renewStaleCall(request protocol.Request) protocol.Request {
+	shard.t.Helper()
+	request.NextDeletionTick = shard.expectCode(protocol.CodeStaleCall, request).DeletionTick + 1
+	return request
+}
+
+func (shard *singleShard) deleteUnusedPool() {
+	pool := fmt.Sprintf("unused-%d", shard.callCount)
+	shard.createPools(1, pool)
+	shard.deletePool(pool)
+}
+
+func TestRepeatOfAStaleWritePassesLaterDeletionsOnlyOnce(t *testing.T) {
+	shard := newSingleShard(t)
+	shard.createPools(10, "old", "new")
+	shard.expectCode(protocol.CodeOK, makeCart("order", 0, "old"))
+	shard.deleteUnusedPool()
+	first := protocol.Request{Operation: protocol.OperationCancel, ID: "order", NextDeletionTick: 1}
+	repeat := shard.renewStaleCall(first)
+	shard.deleteUnusedPool()
+	shard.expectCode(protocol.CodeStaleCall, first)
+	shard.expectCode(protocol.CodeOK, repeat)
+	shard.deletePool("old")
+	shard.expectCode(protocol.CodeStaleCall, repeat)
+	shard.expectCode(protocol.CodeOK, makeCart("order", 0, "new"))
+	shard.expectCode(protocol.CodeStaleCall, repeat)
+	shard.compactRecords()
+	shard.expectCode(protocol.CodeOK, shard.renewStaleCall(repeat))
+}
+
+func TestWriteWithATickAboveTheShardsIsStale(t *testing.T) {
+	shard := newSingleShard(t)
+	shard.expectCode(protocol.CodeOK, shard.renewStaleCall(protocol.Request{Operation: protocol.OperationCancel, ID: "order", NextDeletionTick: 1000}))
+}
+
+func TestWriteFromBeforeARecoveryIsStale(t *testing.T) {
+	shard := newSingleShard(t)
+	shard.allocator.ledger.StartDeletionClock(1)
+	shard.expectCode(protocol.CodeOK, shard.renewStaleCall(protocol.Request{Operation: protocol.OperationCancel, ID: "order", NextDeletionTick: 1}))
+}
+
+func TestHoldAwaitsTheRepeatOfATimelyStaleConfirm(t *testing.T) {
+	const ttlMillis = 1000
+	shard, graceMillis := newSingleShard(t), int(timing.ExpiryGracePeriod.Milliseconds())
+	runForMillis := func(durationMillis int) {
+		for range durationMillis {
+			shard.now.WallMillis++
+			shard.runIterations(1)
+		}
+	}
+	shard.createPools(10, testPool)
+	shard.deleteUnusedPool()
+	repeats := map[string]protocol.Request{}
+	for _, id := range []string{"repeated", "abandoned"} {
+		shard.expectCode(protocol.CodeOK, makeCart(id, ttlMillis, testPool))
+	}
+	runForMillis(ttlMillis - 50)
+	for _, id := range []string{"repeated", "abandoned"} {
+		repeats[id] = shard.renewStaleCall(protocol.Request{Operation: protocol.OperationConfirm, ID: id, NextDeletionTick: 1})
+	}
+	runForMillis(graceMillis / 2)
+	shard.expectCode(protocol.CodeOK, repeats["repeated"])
+	shard.renewStaleCall(protocol.Request{Operation: protocol.OperationConfirm, ID: "abandoned", NextDeletionTick: 1})
+	runForMillis(graceMillis/2 + 10)
+	shard.expectCode(protocol.CodeExpired, repeats["abandoned"])
+}
