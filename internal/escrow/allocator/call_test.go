@@ -22,3 +22,16 @@ func TestEachCopyOfARejectedCartNamesTheMissingPool(t *testing.T) {
 		clear(linked.codes)
 	}
 }
+
+func TestCopyOfARefusedRegistrationRegistersNoChild(t *testing.T) {
+	shard := newSingleShard(t)
+	registration := protocol.Request{Operation: protocol.OperationRegisterChild, Pool: "stalls", Query: &protocol.Query{Ancestors: []string{"venue"}}}
+	shard.expectCode(protocol.CodePoolNotFound, registration)
+	caller := Caller{CallID: shard.callCount}
+	shard.createPools(10, "venue")
+	shard.startLeader()
+	if response := shard.deliverCopy(caller, registration); response.Code != protocol.CodePoolNotFound || response.Grant.Pool != "venue" {
+		t.Errorf("the copy got response=%+v, expected CodePoolNotFound for pool=venue", response)
+	}
+	shard.deletePool("venue")
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
 // "Parents" in spec/orders.md.
@@ -16,7 +17,11 @@ func (lifecycle *poolLifecycle) executeChildRegistration(current *call) {
 	switch code := checkNewPoolName(child); {
 	case code != protocol.CodeOK:
 		lifecycle.calls.completeWithCode(current, code)
-	case account == nil || account.IsDeleted():
+	case account == nil && lifecycle.rejectIfSpaceIsLow(current, getRefusalSpaceLevel(protocol.CodePoolNotFound)):
+	case account == nil: // A delayed copy must not register the child after the parent's creation.
+		lifecycle.ledger.SaveResult(current.caller, ledger.Result{Code: protocol.CodePoolNotFound, Pool: parent.name})
+		lifecycle.calls.failForPool(current, parent, protocol.CodePoolNotFound)
+	case account.IsDeleted():
 		lifecycle.calls.failForPool(current, parent, protocol.CodePoolNotFound)
 	case len(account.GetAncestors())+2 > protocol.MaxPoolLevels:
 		lifecycle.calls.failForPool(current, parent, protocol.CodeTooManyLevels)
