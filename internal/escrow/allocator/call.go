@@ -95,7 +95,7 @@ func (calls *callTable) admitCall(current *call) bool {
 	if current.request.DetachedAge != 0 && !calls.admitDetachedCall(current) {
 		return false
 	}
-	if ledger.IsWriteToGrant(&current.request) && !calls.admitWriteToGrant(current) {
+	if mayActOnFreedID(&current.request) && !calls.admitAfterDeletions(current) {
 		return false
 	}
 	if current.request.Scope != nil && !calls.admitScope(current) {

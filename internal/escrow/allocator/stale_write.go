@@ -6,6 +6,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
 // "Freed ids" in spec/adjustments.md.
@@ -24,9 +25,16 @@ type staleWrite struct {
 	awaitedUntil time.Duration
 }
 
-// admitWriteToGrant reports whether no deletion can have freed the result of another copy or attempt of the call. If one can, it
+// mayActOnFreedID reports whether a copy of a completed call could take effect once a deletion has freed its id. A grant or an
+// adjustment names a pool that is then deleted, or has a saved refusal, unless it got CodeOutOfScope.
+func mayActOnFreedID(request *protocol.Request) bool {
+	return ledger.IsWriteToGrant(request) ||
+		request.Scope != nil && (request.Operation == protocol.OperationGrant || request.Operation == protocol.OperationAdjust)
+}
+
+// admitAfterDeletions reports whether no deletion can have freed the result of another copy or attempt of the call. If one can, it
 // responds that the call is stale.
-func (calls *callTable) admitWriteToGrant(current *call) bool {
+func (calls *callTable) admitAfterDeletions(current *call) bool {
 	id, nextTick, tombstoneTick := current.request.ID, current.request.NextDeletionTick, calls.ledger.GetTombstoneTick()
 	entry, isValid := calls.staleWrites[id]
 	isValid = isValid && (!entry.hasWrite || entry.writeTombstoneTick == tombstoneTick)

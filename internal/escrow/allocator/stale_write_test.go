@@ -75,3 +75,15 @@ func TestHoldAwaitsTheRepeatOfATimelyStaleConfirm(t *testing.T) {
 	runForMillis(graceMillis/2 + 10)
 	shard.expectCode(protocol.CodeExpired, repeats["abandoned"])
 }
+
+func TestCopyOfAnOutOfScopeCallDoesNotTakeTheFreedID(t *testing.T) {
+	for _, operation := range []protocol.Operation{protocol.OperationGrant, protocol.OperationAdjust} {
+		shard := newSingleShard(t)
+		shard.createPools(10, "old", "new")
+		shard.expectCode(protocol.CodeOK, makeCart("order", 0, "old"))
+		request := protocol.Request{Operation: operation, ID: "order", Pool: "new", Quantity: 1, Scope: &protocol.GrantScope{PoolPrefix: "new"}, NextDeletionTick: 1}
+		shard.expectCode(protocol.CodeOutOfScope, request)
+		shard.deletePool("old")
+		shard.expectCode(protocol.CodeOK, shard.renewStaleCall(request))
+	}
+}
