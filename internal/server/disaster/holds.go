@@ -97,6 +97,10 @@ func (s *settlement) expireResoldHolds(imports []*plannedImport) {
 	s.coverDeficits(selectHolds(imports, func(hold *plannedImport) bool {
 		return hold.HoldAction != protocol.HoldExpire && !hold.result.IsOverdue && s.mayBeOverdue(hold)
 	}))
+}
+
+// expireGuessedHolds covers the remaining deficits with holds that no clock shows to be overdue.
+func (s *settlement) expireGuessedHolds(imports []*plannedImport) {
 	s.expireInLineOrder(imports)
 	holds := selectHolds(imports, func(hold *plannedImport) bool {
 		return hold.HoldAction != protocol.HoldExpire && (s.options.AssumesSold || hold.hasUnknownExpiry() && !hold.isExpiredByDefault())

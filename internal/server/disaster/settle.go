@@ -261,6 +261,10 @@ func (s *settlement) planImports() ([]*plannedImport, error) {
 	imports = append(imports, s.selectSpentRaises(optional)...)
 	s.expireUncertainHolds(imports)
 	s.expireResoldHolds(imports)
+	if err := s.checkUnappliedWrites(imports, optional); err != nil {
+		return nil, err
+	}
+	s.expireGuessedHolds(imports)
 	return append(imports, s.planSurpluses()...), errors.Join(s.checkDeficits(), s.describeWithheldUnits(imports))
 }
 
