@@ -31,3 +31,12 @@ An unlimited wait would break the settlement's export, which begins only 3 minut
 **Test.** `TestTimelyCompletionOutlastsAWaitingRelease` failed on all 16 seeds. The finder's case now expires 0 of 12.
 
 The same model measured that a node keeps only 7,022 detached calls for each of three shards, where the documents promised 16,384. That sentence was never true, since the shards share one quota. It now says 16,384 in all.
+
+**Review.** A second model ran seven real nodes, with about 85 holds that waited behind a release, a cart's or a child's release, an amendment or an exchange. Confirms and extensions came by HTTP, the proxy and the CLI.
+Without a further fault, all succeeded, and other calls of the shard stayed prompt. The Go client repeats the first attempt's `503 timeout`, so it returns `rights_unreachable` after 8 s instead of 3 s. No release waited across a cut. Tokens and reused ids were only read.
+
+With a change of leader, up to 11 of 24 callers that kept repeating got `409 expired`. A repeat reached the new leader first and was kept, so the detached call got the `503`, which ended it.
+A leader now keeps every timely detached call, and no attempt that is late by its stamp. That costs one more slot for each node with such a call. `TestRepeatDoesNotReplaceATimelyConfirmAtANewLeader` failed before, and the real case then lost none.
+
+**Still open.** The Go client and the proxy send a confirm to the leader, so one process has both copies. Its crash after `expires_at` lost all 36 of theirs, and a pause of 3 s often did
+(`TestKnownBugConfirmBehindAReleaseIsLostWithItsNode`). A fix would replicate the waiting call, which is a new row, and was not attempted.

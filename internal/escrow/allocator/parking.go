@@ -175,28 +175,31 @@ func (calls *callTable) addBlockedCall(owner, current *call) {
 // timeOutBlockedCalls responds to the calls blocked by one that has no timeout of its own. record is that of the owner's id, or nil.
 //
 // The first attempt of a timely confirm or extension stays, because a repeat may be late. Its router responds to the caller, and
-// detaches it. The router's further copies get no response, which would end the detached call.
+// detaches it. A response would end a detached call, so that stays also behind a repeat, and its further copies get none.
 func (calls *callTable) timeOutBlockedCalls(owner *call, record *ledger.Record, timeout time.Duration, code protocol.Code) {
-	firstCallers := map[protocol.CompletionKey]Caller{}
+	keptKeys, keptCallers := map[protocol.CompletionKey]bool{}, map[Caller]bool{}
 	owner.blockedCalls = slices.DeleteFunc(owner.blockedCalls, func(blocked *call) bool {
 		if blocked.isInternal || calls.now.Monotonic-blocked.arrivedAt < timeout {
 			return false
 		}
-		isCopyOfFirst := false
-		if blocked.request.Operation.PreventsExpiry() && record != nil && record.State == protocol.StateHeld {
-			key := blocked.request.MakeCompletionKey()
-			firstCaller, isRepeat := firstCallers[key]
-			if !isRepeat && !calls.isOverdueFor(blocked, record) && calls.getAgeSinceReceipt(blocked) < timing.DetachedCallTimeout {
-				firstCallers[key] = blocked.caller
+		isCopy := keptCallers[blocked.caller]
+		if !isCopy && calls.isTimelyCompletion(blocked, record) {
+			if key := blocked.request.MakeCompletionKey(); !keptKeys[key] || blocked.request.DetachedAge != 0 {
+				keptKeys[key], keptCallers[blocked.caller] = true, true
 				return false
 			}
-			isCopyOfFirst = isRepeat && firstCaller == blocked.caller
 		}
-		if calls.releaseSlot(blocked); !isCopyOfFirst {
+		if calls.releaseSlot(blocked); !isCopy {
 			calls.completeWithCode(blocked, code)
 		}
 		return true
 	})
+}
+
+// isTimelyCompletion reports whether a waiting call would prevent the expiry of record, which may be nil.
+func (calls *callTable) isTimelyCompletion(blocked *call, record *ledger.Record) bool {
+	return blocked.request.Operation.PreventsExpiry() && record != nil && record.State == protocol.StateHeld &&
+		!calls.isOverdueFor(blocked, record) && !calls.isLateDuringGrace(blocked, record) && calls.getAgeSinceReceipt(blocked) < timing.DetachedCallTimeout
 }
 
 // reportParkedCalls tells routers which pools their slow calls wait for. The timers of those pools drive it.

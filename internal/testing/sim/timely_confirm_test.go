@@ -158,3 +158,75 @@ func TestTimelyCompletionOutlastsAWaitingRelease(t *testing.T) {
 		scenario.finish()
 	})
 }
+
+// waitingConfirm is a timely confirm behind an amendment, which waits for the pool's stopped origin.
+type waitingConfirm struct {
+	*scenario
+	request protocol.Request
+	home    topology.ShardID
+	// router has no replica of home.
+	router topology.NodeID
+	dueAt  time.Duration
+}
+
+func newWaitingConfirm(t *testing.T, seed uint64, isSentToLeader bool) *waitingConfirm {
+	const ttl = 20 * time.Second
+	scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{7}}, 4)
+	origin := scenario.GetCluster().GetOrigin(showPool)
+	home, router := topology.MakeShardID(0, (origin.GetIndex()+3)%7), topology.MakeNodeID(0, (origin.GetIndex()+2)%7)
+	request := protocol.Request{Operation: protocol.OperationConfirm, ID: scenario.MakeHomedID(home)}
+	dueAt := scenario.expectCode(protocol.CodeOK, 0, makeHold(request.ID, 4, ttl)).End + ttl
+	scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeHomedID(home), 1))
+	scenario.RunFor(3 * time.Second)
+	scenario.stopShard(origin)
+	scenario.Submit(router, makeAmendment(request.ID, "refund", map[string]int64{showPool: -1}), nil)
+	scenario.RunFor(300 * time.Millisecond)
+	firstRouter := router
+	if isSentToLeader {
+		firstRouter = scenario.GetLeader(home)
+	}
+	attempt := scenario.submitOnce(firstRouter, request)
+	scenario.require(attempt.Response.Code.IsRetryable(), "%v, expected a retryable response", attempt)
+	return &waitingConfirm{scenario: scenario, request: request, home: home, router: router, dueAt: dueAt}
+}
+
+// crashLeader restarts the hold's leader at offset from the expiry, while a repeat of the confirm is in progress.
+func (confirm *waitingConfirm) crashLeader(offset time.Duration) {
+	const repeatAge = 2 * time.Second
+	confirm.RunFor(confirm.dueAt + offset - repeatAge - confirm.GetTime())
+	confirm.Submit(confirm.router, confirm.request, nil)
+	confirm.RunFor(repeatAge)
+	leader := confirm.GetLeader(confirm.home)
+	confirm.Crash(leader)
+	confirm.RunFor(5 * time.Second)
+	confirm.Start(leader)
+}
+
+func (confirm *waitingConfirm) expectSuccessAfterHeal() {
+	confirm.Heal()
+	confirm.RunFor(5 * time.Second)
+	confirm.expectCode(protocol.CodeOK, 0, confirm.request)
+	confirm.finish()
+}
+
+// The repeat reaches the new leader before the router's detached first attempt.
+func TestRepeatDoesNotReplaceATimelyConfirmAtANewLeader(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		confirm := newWaitingConfirm(t, seed, false)
+		if seed%2 == 1 {
+			confirm.crashLeader(-8 * time.Second)
+		}
+		confirm.crashLeader(5 * time.Second)
+		confirm.expectSuccessAfterHeal()
+	})
+}
+
+// The Go client and the proxy send a confirm to the leader. See journal/bug-confirm-behind-release.md.
+func TestKnownBugConfirmBehindAReleaseIsLostWithItsNode(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "-> expired", func(t *testing.T) {
+		confirm := newWaitingConfirm(t, 0, true)
+		confirm.crashLeader(5 * time.Second)
+		confirm.expectSuccessAfterHeal()
+	})
+}
