@@ -38,5 +38,8 @@ Without a further fault, all succeeded, and other calls of the shard stayed prom
 With a change of leader, up to 11 of 24 callers that kept repeating got `409 expired`. A repeat reached the new leader first and was kept, so the detached call got the `503`, which ended it.
 A leader now keeps every timely detached call, and no attempt that is late by its stamp. That costs one more slot for each node with such a call. `TestRepeatDoesNotReplaceATimelyConfirmAtANewLeader` failed before, and the real case then lost none.
 
+By reading, and then in the simulator, that model found that a later stall of 200 ms made the new leader forget the grace period in which the waiting call had arrived, so it counted as late.
+A full period is now kept for 2 minutes after its end (`TestStallDoesNotMakeAWaitingConfirmLate` failed before). One of under 250 ms is not, since an overloaded leader can have thousands.
+
 **Still open.** The Go client and the proxy send a confirm to the leader, so one process has both copies. Its crash after `expires_at` lost all 36 of theirs, and a pause of 3 s often did
 (`TestKnownBugConfirmBehindAReleaseIsLostWithItsNode`). A fix would replicate the waiting call, which is a new row, and was not attempted.

@@ -24,6 +24,12 @@ type expiryGrace struct {
 	minDeadline time.Duration
 }
 
+// isObsolete keeps a full period while a call that arrived in it can still wait: see timeOutBlockedCalls. Shorter ones can be too frequent for that.
+func (grace expiryGrace) isObsolete(now time.Duration) bool {
+	timeSinceEnd := now - grace.startedAt - grace.duration
+	return timeSinceEnd >= 0 && (grace.duration < timing.ExpiryGracePeriod || timeSinceEnd >= timing.DetachedCallTimeout)
+}
+
 // detectStall starts a grace period if the process has not run from leader.now until now, although one of its timers was due.
 func (leader *leader) detectStall(now time.Duration) {
 	const maxTimerDelay = 2 * retry.Resolution
@@ -32,13 +38,15 @@ func (leader *leader) detectStall(now time.Duration) {
 		return
 	}
 	if gap-maxTimerDelay > clockSaveInterval || shardTime+gap-maxTimerDelay > leader.ledger.GetEarliestExpiry() || now-maxTimerDelay > leader.postponedExpiries.GetEarliest() {
-		leader.graces = slices.DeleteFunc(leader.graces, func(grace expiryGrace) bool { return leader.now.Monotonic-grace.startedAt >= grace.duration })
+		leader.graces = slices.DeleteFunc(leader.graces, func(grace expiryGrace) bool { return grace.isObsolete(leader.now.Monotonic) })
 		// After a short stall the calls still wait in the sockets. After a longer one, routers may have to resend them.
 		duration := gap
 		if gap >= timing.FirstProbeDelay {
 			duration = timing.ExpiryGracePeriod
-			for index := range leader.graces {
-				leader.graces[index].startedAt += gap - stallGraceCost
+			for index, grace := range leader.graces {
+				if leader.now.Monotonic-grace.startedAt < grace.duration {
+					leader.graces[index].startedAt += gap - stallGraceCost
+				}
 			}
 		}
 		leader.graces = append(leader.graces, expiryGrace{startedAt: now, duration: duration, minDeadline: shardTime - maxWallClockWait})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -227,6 +228,27 @@ func TestKnownBugConfirmBehindAReleaseIsLostWithItsNode(t *testing.T) {
 	knownbug.ExpectFailure(t, "-> expired", func(t *testing.T) {
 		confirm := newWaitingConfirm(t, 0, true)
 		confirm.crashLeader(5 * time.Second)
+		confirm.expectSuccessAfterHeal()
+	})
+}
+
+// The confirm reaches the new leader in the grace period of its election. That leader stalls later, while another hold is due.
+func TestStallDoesNotMakeAWaitingConfirmLate(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, seed uint64) {
+		confirm := newWaitingConfirm(t, seed, false)
+		confirm.crashLeader(5 * time.Second)
+		confirm.RunFor(30 * time.Second) // The restarted node takes the leadership back.
+		hold, leader := makeHold(confirm.MakeHomedID(confirm.home), 1, time.Second), confirm.GetLeader(confirm.home)
+		for index := 0; confirm.GetCluster().GetOrigin(hold.Pool) != confirm.home; index++ {
+			hold.Pool = fmt.Sprint("other-", index)
+		}
+		confirm.expectSuccess(leader, protocol.Request{Operation: protocol.OperationCreatePool, Pool: hold.Pool, Quantity: 1, Query: &protocol.Query{}})
+		confirm.expectSuccess(leader, hold)
+		confirm.RunFor(950 * time.Millisecond)
+		confirm.Pause(leader)
+		confirm.RunFor(200 * time.Millisecond)
+		confirm.Resume(leader)
+		confirm.RunFor(time.Second)
 		confirm.expectSuccessAfterHeal()
 	})
 }
