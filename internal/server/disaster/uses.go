@@ -199,11 +199,16 @@ func (trace *useTrace) assignCall(use *idUse, index int, call *RecordedCall) (is
 	case len(trace.earlierPools) == 0:
 		return trace.assignEarlyCall(use, index, call)
 	case call.LineNumber < deletionLine || deletionLine == 0 && !followsAttempt:
-		return false, followsAttempt && call.LineNumber > trace.getFirstDeletionLine(trace.earlierPools)
+		return false, followsAttempt && call.LineNumber > trace.getFirstDeletionLine(trace.earlierPools) && !use.requiresAnyPool(trace.earlierPools)
 	default:
 		isSelected = followsAttempt && deletionLine > 0
 		return isSelected, !isSelected
 	}
+}
+
+// requiresAnyPool reports whether the request of use fails once one of pools is deleted.
+func (use *idUse) requiresAnyPool(pools []string) bool {
+	return use.request != nil && !use.request.IsChoice() && hasCommonPool(listPoolNames(use.request.ListItems()), pools)
 }
 
 func isUncertainAddition(call *RecordedCall) bool {

@@ -62,3 +62,12 @@ func TestReplayOfAnErasedGrantProvesNoDeletion(t *testing.T) {
 	scenario.settle(makeFile(deletion, second, makeUnansweredCall(makeForcedDeletion(showPool)), scenario.recordWrite(0, first)))
 	scenario.expectOrder(id, protocol.StateConfirmed, 3)
 }
+
+// A cart with the deleted pool cannot have followed its deletion, so the release belongs to the erased order.
+func TestCallBetweenTheAttemptsOfADeletionExcludesACartOfThatPool(t *testing.T) {
+	scenario, id, restoreDisks := newFridayOrder(t, 1)
+	scenario.rollBackSite(restoreDisks)
+	cart, deletion := makeUnansweredCall(makeCart(id, 0, 2, showPool, "friday")), makeForcedDeletion("friday")
+	scenario.settle(makeFile(cart, makeUnansweredCall(deletion), makeLine(makeRelease(id, "refund", 1), nil), makeLine(deletion, nil)))
+	scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeID(0), 90))
+}
