@@ -47,9 +47,18 @@ func (trace *useTrace) isSuperseded(use, competitor, last *idUse) bool {
 	})
 }
 
-// compareGrants returns a use whose responses contradict it and fit another grant. Otherwise it fails if they fit both.
+// isExcludedByLastUse reports whether use has calls, although its record would have lasted and made the answered decision of last a conflict.
+func (trace *useTrace) isExcludedByLastUse(use, last *idUse) bool {
+	return last != nil && last.hasAnsweredDecision && trace.isUnansweredGrant(use) && use.hasSuccess() && use.successIndexes[0] < last.proofIndex &&
+		trace.hasLastingPool(listPoolNames(use.request.ListItems()))
+}
+
+// compareGrants returns a use that last excludes, or whose responses contradict it and fit another grant. Otherwise it fails if they fit both.
 func (trace *useTrace) compareGrants(last *idUse) (contradicted *idUse, err error) {
 	for _, use := range trace.uses {
+		if trace.isExcludedByLastUse(use, last) {
+			return use, nil
+		}
 		for _, competitor := range trace.listCompetingGrants(use) {
 			switch indexes := use.successIndexes; {
 			case !trace.explainsCalls(competitor.request, indexes, false):

@@ -119,3 +119,15 @@ func TestSettlementAcceptsAnUnansweredGrantThatHadConflicted(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { checkRandomOrders(t, seed, true) })
 	}
 }
+
+// The first line had no effect. It must not hide that the release belongs to the order of the deleted pool.
+func TestUnansweredGrantWithoutEffectHidesNoEarlierUse(t *testing.T) {
+	scenario, _, restoreDisks := newFridayOrder(t, 1)
+	id := scenario.MakeID(0)
+	erased := makeUnansweredCall(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
+	release := makeLine(scenario.recordWrite(0, makeRelease(id, "refund", 1)).Request, nil)
+	deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
+	scenario.rollBackSite(restoreDisks)
+	scenario.settle(makeFile(makeUnansweredCall(makeGrant(id, 5)), erased, release, deletion, order))
+	scenario.expectOrder(id, protocol.StateConfirmed, 3)
+}
