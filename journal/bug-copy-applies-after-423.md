@@ -54,3 +54,7 @@ systems other than Linux. With TLS, the second counts from the `close_notify`.
 **Cost.** One clock reading per request, and one `poll` for an order on a connection that is new or was idle for 1 s.
 
 **Tests.** `TestOrderThatWasClosedWhileUnreadIsNotExecuted` failed before. `TestHalfClosedPipelineIsExecutedBehindASlowCall` failed with the first attempt.
+
+**Review.** A model repeated the case on real processes with TLS. The attempt was refused when sent directly, and through nginx, HAProxy (both modes) and the proxy. It was still granted on a stream, which has no such check,
+and as the second request of a pipeline. So it was when the node resumed 0.1 s after a `close_notify`, which nginx sends. The known issue now names these. Across four pauses of up to 3 s, none of 28,000 grants of waiting callers was refused
+on those five paths. Under an overload, 421 half-closed grants got no refusal from this check. HTTP/2 at a balancer was not run.

@@ -40,6 +40,9 @@ Older nodes were isolated in 5 of 6 runs before, and in none of 18 after. A clus
 
 **Tests.** `TestNewClusterStartsAtAVersionThatAnIndirectPeerSupports` and `TestFirstBootstrapIsolatesNoSpareOfThePreviousRelease` fail without the fix.
 
+**Review.** On real processes, a model's five clusters of only this release all started at 9, and kept it through an added site and a restore. A cluster of `121a5fa5` stayed at 8 through a rolling upgrade, a rollback and an added site,
+until its finalization. One whose nodes were upgraded one at a time before the first bootstrap started at 8, as the cost says.
+
 ## Still open
 
 In a large site, some shards need no response of a given node. If that first starts on `121a5fa5` after one of them serves, it cannot join until it is upgraded.
