@@ -55,3 +55,9 @@ The node uses its last periodic measurement: one per query would wait behind oth
 **Cost.** One byte per message. A node of `121a5fa5` reports no lack of space, so it is still tried.
 
 **Test.** `TestCopyStaysInItsRegionOnlyWhileDistantDisksAreFull`, whose first half was an expected failure.
+
+**Review.** On real processes, a fourth model filled and freed the disks of a holder site in turn. The copies moved to a freed spare, and returned, within seconds, also after a leader's restart.
+
+**Still open.** An inventory compares the free space with the reserve, and not with the copy. With 20 MiB above the reserve and a copy of 100 MB, the leaders tried the distant nodes for 20 to 30 s, in which remotely durable writes took up to 2.4 s.
+The copies then stayed in their region. Two of three shards had no finding in one run; by reading, a full node with a part of the copy responds to no query. No fix was attempted.
+`TestKnownBugCopyLeavesItsRegionForDisksThatCannotHoldIt` shows the wait.
