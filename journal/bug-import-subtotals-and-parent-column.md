@@ -9,7 +9,9 @@
 **Fix.** A new pool is refused if its name has a spreadsheet's word for a total, and its limit is the sum of two or more rows above it. Neither sign suffices alone: `Total Recall` is a show, and an arena's limit can be the sum of its sections.
 A row that is another's parent is exempt. A column named like `parent` is refused while that one is missing, unless `--ignore-column` names it.
 
-**Limit.** The subtotal of a single row, or one in another language, still becomes a pool. No order names it, so it sells nothing.
+**Review.** A model found that the first version refused `Sum 41` after two pools with a limit of 0, and real pools with an opening time. Such rows no longer count (`TestRowsWithoutUnitsMakeNoSubtotal`). One missed subtotal also hid all later ones.
+
+**Limit.** The subtotal of a single row, one above its rows, or one in another language, still becomes a pool. No order names it, so it sells nothing.
 
 **Cost.** Such files need an edit or the option.
 
