@@ -22,3 +22,18 @@ Each stale id costs a row write, and up to 65,536 entries stay in a leader's mem
 **Limits.** Routers and leaders of `121a5fa5` apply no rule. A detached confirm, whose caller got `503`, keeps its own check by time.
 
 **Tests.** `TestDelayedCopyHasNoEffectOnAFreedID`, and those of `stale_write_test.go`.
+
+## An attempt in a paused node's socket
+
+The proxy and the client repeat a silent node's calls elsewhere, and keep its stream open. The node then read the first attempt, took it for a call that it awaits, and repeated it when it was stale: 6 of 42 grants were released.
+
+**Fix.** For 1 s after a stall, a node gives new calls the tick from before it, and responds `503` to a stale write instead of repeating it. A stall counts from 200 ms for streams, and from 1 s for other requests.
+On real processes no grant was then lost, after pauses of 0.5 s and 5 s. The test is `TestWriteThatWaitedInAStalledNodeDoesNotPassADeletion`.
+
+**Rejected designs.** A closed connection is no evidence, since the stream stays open. Learning no tick during that second would refuse writes forever at a node that stalls every second.
+
+**Cost.** During that second, writes to grants get `503` if the shard has a deletion that the node had not heard of, even an old one.
+
+**Still open.** An attempt that the network delays on its way to a running node is identical to a new request for the id's next grant, which must succeed. Only ids that are never reused would exclude it.
+By reading, the rule also misses a stall during which no timer of the node is due, a backlog that takes over 1 s to read, a node that leads the shard again by then, and an attempt in a paused proxy.
+`TestKnownBugAttemptThatArrivesAfterADeletionActsOnTheReusedID` shows the first case.

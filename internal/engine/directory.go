@@ -28,6 +28,8 @@ type route struct {
 	promptCallStart time.Duration
 	// These are from the last protocol.CodeStaleCall.
 	closedRefusalCount, deletionTick uint64
+	// tickBeforeStall is deletionTick at the start of this process's last stall.
+	tickBeforeStall uint64
 	// admission limits pendingCount, the number of calls with an id that this node has at the shard.
 	pendingCount int
 	admission    admission

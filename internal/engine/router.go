@@ -89,6 +89,7 @@ type router struct {
 	// standbyRequests are from other sites, oldest first.
 	standbyRequests []standbyRequest
 	detached        detachedCalls
+	backlog         stallBacklog
 }
 
 func newRouter(engine *Engine) *router {
@@ -157,7 +158,7 @@ func (router *router) startCallWithOptions(token uint64, request *protocol.Reque
 		router.calls = append(router.calls, call{})
 	}
 	router.calls[slot] = call{id: router.takeCallID(slot), token: token, request: *request, options: options, route: home, home: home, isMeasured: isMeasured, startedAt: now}
-	router.calls[slot].deletionTick = home.deletionTick
+	router.calls[slot].deletionTick = router.backlog.selectDeletionTick(&router.calls[slot])
 	if request.IsRemote {
 		router.calls[slot].id |= remoteCallFlag
 	}
@@ -258,9 +259,7 @@ func (router *router) completeCall(id uint64, response *protocol.Response) {
 	case response == nil:
 		current.state = callUnsent
 	case response.Code == protocol.CodeStaleCall:
-		current.isStale, current.route.closedRefusalCount = true, response.ClosedRefusalCount
-		current.deletionTick, current.route.deletionTick = response.DeletionTick, response.DeletionTick
-		router.markReady(current)
+		router.handleStaleResponse(current, response)
 	case isRaise(&current.request):
 		router.advanceRaise(current, response)
 	case isChildCreation(&current.request):
