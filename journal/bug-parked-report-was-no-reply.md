@@ -23,10 +23,9 @@ the latest round trip would do so after every overload. No call of 8 seeds each 
 
 **Tests.** `TestHealthyShardIsReachableOnSlowLinks` was an expected failure. `TestOnlyTheShortestRoundTripDelaysTheDetectionOfACut` checks the cost.
 
-## Still open
+## First calls, and the slowest links
 
-A node that has just started has measured nothing, so a distant site looks exactly like one that is cut off, which must be reported after 1 s. About 3% of its calls in 30 s failed
-(`TestKnownBugFirstCallsOfARestartedNodeFailOnSlowLinks`).
+A node that has just started has measured nothing, so a distant site looks exactly like one that is cut off, which must be reported after 1 s. About 3% of its calls in 30 s failed.
 At 1,400 ms about half of the calls got `503 timeout`, probably because the round trips of a lease exceed the call's timeout (`TestKnownBugLeasesOutlastACallOnTheSlowestLinks`).
 
 **An attempt** made a starting node query one node of every other site, once a second for 3 s. Half of the seeds still failed at 900 ms: a response to the previous process's query gave a negative round trip,
@@ -43,4 +42,4 @@ so the response to a query of a very short-lived process can still give a wrong 
 The README had said over 800 ms, which was never true. No call failed 3 s after a start. After five restarts with calls in progress at 750 ms, a cut was reported in 1.6 to 1.8 s; whether a round trip was negative is not visible.
 
 It also found that a heal takes longer than the promised 2 s on such links. Without TLS, the last refused call was sent 1.8 s after it at 500 ms, and 2.4 s at 750 ms. A new connection and a query take several round trips.
-`121a5fa5` has both bugs. No fix was tried. `TestKnownBugSlowLinkHealsLate` shows the transport's part.
+`121a5fa5` has both bugs. [A wait for the connection](bug-slow-link-refused-while-connecting.md) fixes them, except on the slowest links. The timeouts at 1,400 ms remain.

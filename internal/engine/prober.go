@@ -107,6 +107,12 @@ func (prober *prober) isReachable(route *route) bool {
 	return !route.isUnreachable()
 }
 
+// isRefusalDue reports whether a call for an unreachable route is to be refused now.
+func (prober *prober) isRefusalDue(route *route, callStartedAt time.Duration) bool {
+	engine := prober.engine
+	return route.shard.GetSiteIndex() == engine.config.Node.GetSiteIndex() || prober.getSite(route).delay.isRefusalDue(engine.now.Monotonic, callStartedAt)
+}
+
 // expectReply starts probing unless the shard responds soon.
 func (prober *prober) expectReply(route *route) {
 	prober.expectReplySince(route, prober.engine.now.Monotonic)
@@ -116,6 +122,8 @@ func (prober *prober) expectReplySince(route *route, sentAt time.Duration) {
 	now := prober.engine.now.Monotonic
 	route.usedAt, route.awaitingSince = now, min(route.awaitingSince, sentAt)
 	if !route.isScheduled {
+		delay := &prober.getSite(route).delay
+		delay.firstContactDeadline = cmp.Or(delay.firstContactDeadline, now+timing.FirstContactTimeout)
 		route.isScheduled = true
 		prober.rounds.Set(route, max(now+1, sentAt+timing.FirstProbeDelay))
 	}

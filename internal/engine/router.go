@@ -214,7 +214,7 @@ func (router *router) sendCall(current *call) {
 	}
 	engine.directory.expectReply(route)
 	switch isReachable := engine.directory.isReachable(route); {
-	case !isReachable && !current.isDetached:
+	case !isReachable && !current.isDetached && engine.directory.isRefusalDue(route, current.startedAt):
 		router.abandonCall(current, protocol.CodeHomeUnreachable)
 	case !isReachable, route.node == engine.config.Node:
 		current.state = callUnsent

@@ -19,6 +19,9 @@ type siteDelay struct {
 	expiresAt        time.Duration
 	// linkRoundTrip is the shortest round trip so far, or 0 before the first query's response. Unlike a load, a distance does not expire.
 	linkRoundTrip time.Duration
+	// firstContactDeadline is 0 until a response is first awaited.
+	firstContactDeadline time.Duration
+	hasRespondedPromptly bool
 }
 
 func (delay *siteDelay) recordRoundTrip(now time.Duration, sender topology.NodeID, roundTrip time.Duration) {
@@ -34,6 +37,14 @@ func (delay *siteDelay) recordRoundTrip(now time.Duration, sender topology.NodeI
 // limitLinkRoundTrip takes the duration of any exchange with the site, since none is shorter than the link's round trip.
 func (delay *siteDelay) limitLinkRoundTrip(duration time.Duration) {
 	delay.linkRoundTrip = min(delay.linkRoundTrip, max(duration, 1))
+	delay.hasRespondedPromptly = delay.hasRespondedPromptly || duration < timing.FirstProbeDelay
+}
+
+// isRefusalDue reports whether a call for an unreachable shard has waited long enough to rule out a link that works, but is
+// still connecting. The wait is 0 for a link that reconnects within timing.MaxProgressTime, and leaves time for the call itself.
+func (delay *siteDelay) isRefusalDue(now, callStartedAt time.Duration) bool {
+	wait := min(timing.GetReconnectTime(delay.linkRoundTrip)-timing.MaxProgressTime, timing.MaxProgressTime)
+	return delay.hasRespondedPromptly || now >= max(callStartedAt+wait, delay.firstContactDeadline)
 }
 
 // getExcess returns the time by which the site's round trip exceeds timing.FirstProbeDelay, or 0.

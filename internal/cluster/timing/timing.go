@@ -32,6 +32,8 @@ const (
 const (
 	// FirstProbeDelay is the time without a response after which a node queries a shard's leader.
 	FirstProbeDelay = 250 * time.Millisecond
+	// FirstContactTimeout is how long a site of unknown distance has for a node's first connection and response.
+	FirstContactTimeout = 3 * time.Second
 	// CallResendInterval applies to a forwarded call, and doubles with each repeat.
 	CallResendInterval = 500 * time.Millisecond
 	// RetryInterval applies to a message between shards, and doubles up to MaxRetryInterval.
@@ -73,6 +75,10 @@ func GetPauseExtension(roundTrip time.Duration) time.Duration {
 	return min(max(0, roundTripsPerPause*roundTrip-MaxInvalidationPause), MaxPauseExtension)
 }
 
+// GetReconnectTime returns the time from a heal to the first response on a link with roundTrip. The TCP, TLS and hello
+// exchanges and a query take one round trip each, and the dial and the query each wait for their next attempt.
+func GetReconnectTime(roundTrip time.Duration) time.Duration { return 4*roundTrip + 2*RetryInterval }
+
 // Validate checks the relations between the constants.
 func Validate() error {
 	return errors.Join(
@@ -93,6 +99,7 @@ func Validate() error {
 		RequireBelow(StarvationTime+MaxInvalidationPause+MaxPauseExtension, ShardCallTimeout, "a request would time out during its own pause"),
 		RequireBelow(MaxProgressTime, ShardCallTimeout, "a call that arrives at a heal would time out"),
 		RequireBelow(ShardCallTimeout+SiteRoundTrip, NodeCallTimeout, "the shard's response, which names the cause, would be lost"),
+		RequireBelow(FirstContactTimeout, NodeCallTimeout, "the first call to a cut-off site would time out"),
 		RequireBelow(NodeCallTimeout, ProxyCallTimeout, "the node's response, which names the cause, would be lost"),
 	)
 }

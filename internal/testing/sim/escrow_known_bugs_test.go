@@ -95,17 +95,6 @@ func TestKnownBugSoldOutPoolRefusesBesideStoppedBroker(t *testing.T) {
 }
 
 // See journal/bug-parked-report-was-no-reply.md.
-func TestKnownBugFirstCallsOfARestartedNodeFailOnSlowLinks(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "home_unreachable", func(t *testing.T) {
-		scenario := newSoldOutScenario(t, 0, 900*time.Millisecond, 900*time.Millisecond)
-		scenario.Kill(0)
-		scenario.Start(0)
-		requireRefusalsAfterIdleTime(scenario)
-	})
-}
-
-// See journal/bug-parked-report-was-no-reply.md.
 func TestKnownBugLeasesOutlastACallOnTheSlowestLinks(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "expected sold_out", func(t *testing.T) {

@@ -40,6 +40,15 @@ func TestHealthyShardIsReachableOnSlowLinks(t *testing.T) {
 	})
 }
 
+func TestFirstCallsOfARestartedNodeSucceedOnSlowLinks(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, seed uint64) {
+		scenario := newSoldOutScenario(t, seed, 900*time.Millisecond, 900*time.Millisecond)
+		scenario.Kill(0)
+		scenario.Start(0)
+		requireRefusalsAfterIdleTime(scenario)
+	})
+}
+
 // Such releases give way to waiting buyers, but not for ever.
 func TestReleasesIntoSoldOutPoolEndOnSlowLinks(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
