@@ -84,6 +84,7 @@ func findProvenOutcome(calls []RecordedCall) protocol.Outcome {
 		case closesID(&call.ImportedCall): // A restricted token may have closed the id only for its own scope.
 		case call.Response != nil && call.Response.Grant.Outcome != 0:
 			return call.Response.Grant.Outcome
+		case call.IsSoldOut() && call.Response.Grant.Pool == "": // An amendment gets the refusal of its grant without a pool.
 		case operation != protocol.OperationCancel && rankCall(call) < 4:
 			return protocol.OutcomeGranted
 		}
