@@ -45,3 +45,5 @@ A second model fuzzed the loss of one of two sites on real processes, after a cu
 It found the dropped attempt of an earlier use by reading, and the foreign removal with the fuzzer. Both cases, and the replayed `pool_not_found`, pass on real processes now.
 
 A third model checked on real processes that a listed or an unlisted early `pool_not_found` deletes nothing, and that a true one of a grant, an amendment or an open still proves a deletion, also beside a surviving site on `121a5fa5`.
+
+A model reviewed the rule for a deletion's own `pool_not_found`. It read it, and reran its cases on real processes beside a site on `121a5fa5`. It found no fault.

@@ -25,3 +25,5 @@ Cost: a file that lists one release both with and without its pool, beside an un
 
 A model settled lost item releases on real processes, also with a reused id. The fix holds. It also reproduced the cost: `e5ea840c` accepts that file, which is now refused.
 The search for a history now lets the second release replay the first, if that has emptied a single grant, which removes the cost: `TestSettlementAcceptsAReleaseRepeatedWithoutItsPool`.
+
+A model reran the release with and without its pool on real processes, also among 7,500 random orders, and found no fault in that fix.

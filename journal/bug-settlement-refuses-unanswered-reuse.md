@@ -22,3 +22,7 @@ Cost: none.
 ## Test
 
 `TestSettlementAcceptsAnUnansweredGrantThatHadConflicted`.
+
+## Review
+
+A model ran 7,500 random orders on real processes with this build and two earlier ones. It traced no difference for the worse to this fix.

@@ -36,3 +36,5 @@ Cost: a recovered shard keeps the space of deleted pools until its settlement.
 Test: `TestRepeatedSettlementKeepsAnErasedReleaseFromAReusedID`.
 
 The finder then read this fix, and on real processes interrupted the settlement after each request from the eighth on. All 2,500 orders kept their units, and the first case still settled.
+
+A model reran that loss on real processes, and found all 7,500 units. It also filled the disks of frozen shards, which had a deleted pool, to 8 MiB. `settle` named the cause, and succeeded once the retired files were deleted. The pool was freed after the activation.
