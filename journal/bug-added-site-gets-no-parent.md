@@ -11,3 +11,5 @@
 **Cost.** One more round before the units move.
 
 **Test.** `TestAddedSiteGetsTheParentOfItsPlacedChild` failed before.
+
+**Review.** A second model only read this change, and found no fault.

@@ -11,3 +11,5 @@
 **Cost.** The command logs `CA file loaded` on its standard error.
 
 **Test.** `TestEventsCommandFollowsCARotation` failed before, and the finder's case passes.
+
+**Review.** A second model repeated the replacement on real nodes. The standard output had only the events, each once, and an interrupt still ended the command with status 0.

@@ -18,3 +18,7 @@ A section's return to automatic placement, and the restore after a large request
 **Limit.** The weights are a hint that only the origin has. If `121a5fa5` has created the pool or rewritten that row, or the origin has been recovered, they are unknown, and those rounds assume equal shares (`TestKnownBugRecoveredOriginLacksTheCreationWeightsOfAParent`).
 
 **Tests.** `TestDeletionOfAPlacedChildKeepsTheCreationWeightsOfItsParent`, `TestParentKeepsItsCreationWeightsUntilItsOwnPlacementCall` and `TestLargeRequestBesideAPlacedChildKeepsTheCreationWeightsOfItsParent` fail without the fix.
+
+**Review.** A second model rolled nine real nodes from `121a5fa5` to this build, back and forth again under load, with weighted parents created at each step. Every audit matched the sales, under changed leaders too, and no node logged an error.
+
+The last test first had 6,000 units, and failed. At that size the order is enough demand to start a round by design: on real nodes it also moved a parent without a placed child, and on `121a5fa5`. With 60,000 units the parent kept 10%, 80% and 10%, where it had 21% in the second site before. The size is thus right for the rule, which protects only against less demand.

@@ -18,3 +18,5 @@ The fault was known. The transport's tests [already ran on one thread](test-suit
 | --- | --- | --- |
 | The feed's package | 2 of 16 runs crashed | 0 of 60 |
 | `TestDueTimersOfManyGoroutinesAllFire` | 5 of 5 crashed, three with `SIGSEGV` | 0 of 30 |
+
+**Review.** A second model made `RunTest` panic in a parallel test, and ran its callers (it only read the one in `internal/cli`). One is parallel, but runs alone in the child process of `ExpectFailure`. No assertion changed.

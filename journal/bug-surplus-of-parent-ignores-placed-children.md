@@ -11,3 +11,5 @@
 **Cost.** Rounds for each such parent after a settlement. The mark is volatile, so a change of the origin's leader before its first query loses it.
 
 **Test.** `TestSurplusOfAParentFollowsItsPlacedChild` failed before.
+
+**Review.** A second model only read this change. Only the origin sets the mark, and the end of its rounds clears it, so the sites cannot prolong each other's rounds.
