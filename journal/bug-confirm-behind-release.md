@@ -41,5 +41,8 @@ A leader now keeps every timely detached call, and no attempt that is late by it
 By reading, and then in the simulator, that model found that a later stall of 200 ms made the new leader forget the grace period in which the waiting call had arrived, so it counted as late.
 A full period is now kept for 2 minutes after its end (`TestStallDoesNotMakeAWaitingConfirmLate` failed before). One of under 250 ms is not, since an overloaded leader can have thousands.
 
+With 8,000 waiting confirms in four pools, a graceful change of leader lost 2,298, twice. The routers' copies had filled the leader's slots, and the `overloaded` response to a copy ended its detached call.
+Such a copy now gets no response. The same case then lost none, and `TestFullQueueDoesNotEndAWaitingConfirm` failed before. By reading, a router without a slot for another waiting call still responds without detaching it.
+
 **Still open.** The Go client and the proxy send a confirm to the leader, so one process has both copies. Its crash after `expires_at` lost all 36 of theirs, and a pause of 3 s often did
 (`TestKnownBugConfirmBehindAReleaseIsLostWithItsNode`). A fix would replicate the waiting call, which is a new row, and was not attempted.

@@ -161,7 +161,11 @@ func (calls *callTable) releaseSlot(waiting *call) {
 // because it is queued at the hold's deadline, and a confirm is timely until the real expiry.
 func (calls *callTable) addBlockedCall(owner, current *call) {
 	if !current.isInternal && (len(owner.blockedCalls) >= maxBlockedCalls || !calls.canPark(owner.slotOwner, current)) {
-		calls.rejectCall(owner.slotOwner, current)
+		// The rejection of a copy would end the router's detached call. The earlier copy gets the response.
+		isCopy := func(blocked *call) bool { return !blocked.isInternal && blocked.caller == current.caller }
+		if !current.request.Operation.PreventsExpiry() || !slices.ContainsFunc(owner.blockedCalls, isCopy) {
+			calls.rejectCall(owner.slotOwner, current)
+		}
 		return
 	}
 	current.isRestarted = false // The owner may be a copy of it.

@@ -252,3 +252,17 @@ func TestStallDoesNotMakeAWaitingConfirmLate(t *testing.T) {
 		confirm.expectSuccessAfterHeal()
 	})
 }
+
+// Repeats fill the id's queue at the leader, so the router's next copy of the detached call finds no slot.
+func TestFullQueueDoesNotEndAWaitingConfirm(t *testing.T) {
+	t.Parallel()
+	confirm := newWaitingConfirm(t, 0, false)
+	for range 110 {
+		for range 10 {
+			confirm.Submit(confirm.router, confirm.request, nil)
+		}
+		confirm.RunFor(10 * time.Millisecond)
+	}
+	confirm.crashLeader(5 * time.Second)
+	confirm.expectSuccessAfterHeal()
+}
