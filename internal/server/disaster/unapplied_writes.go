@@ -4,16 +4,21 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
 // The unanswered writes that the plan omits, although they can have returned units. See "Writes without a response" in spec/settlement.md.
 
-// writeTrial is the dry run of an import in which unanswered writes, up to that of lineNumber, have taken effect.
+// writeTrial is the dry run of an import in which the unanswered writes of lineNumbers have taken effect.
 type writeTrial struct {
-	id         string
+	id string
+	// lineNumbers includes those of their other attempts.
+	lineNumbers []int
+	// lineNumber is that of the last write.
 	lineNumber int
 	// surplusChanges is relative to the planned import, by pool.
 	surplusChanges map[string]int64
@@ -29,46 +34,70 @@ func (s *settlement) checkUnappliedWrites(imports, optionalRaises []*plannedImpo
 		return err
 	}
 	trials = s.omitSoldOutTrials(trials, slices.Concat(imports, optionalRaises))
+	err = s.describeAmbiguousTrials(trials)
+	if err == nil || slices.Equal(s.predictDeficitResults(imports, nil), s.predictDeficitResults(imports, sumReturnedUnits(trials))) {
+		return nil
+	}
+	return err
+}
+
+// sumReturnedUnits returns by pool the most that trials can add to its surplus. The trials of an id are alternatives.
+func sumReturnedUnits(trials []writeTrial) map[string]int64 {
 	returnedUnits, maxChanges := map[string]int64{}, map[[2]string]int64{}
-	var errs []error
 	for _, trial := range trials {
-		var deficitPools []string
 		for pool, change := range trial.surplusChanges {
-			if key := [2]string{trial.id, pool}; change > maxChanges[key] && s.getPool(pool).getSurplus() < 0 { // The trials of an id are alternatives.
+			if key := [2]string{trial.id, pool}; change > maxChanges[key] {
 				returnedUnits[pool] += change - maxChanges[key]
-				maxChanges[key], deficitPools = change, append(deficitPools, pool)
+				maxChanges[key] = change
 			}
 		}
-		if len(deficitPools) > 0 && len(errs) < maxListedErrors {
+	}
+	return returnedUnits
+}
+
+// describeAmbiguousTrials names those that return units of a pool with a deficit. It lists all their lines, so that one edit suffices.
+func (s *settlement) describeAmbiguousTrials(trials []writeTrial) error {
+	var errs []error
+	var lineNumbers []int
+	isNamed := map[int]bool{}
+	for _, trial := range trials {
+		pools := slices.Sorted(maps.Keys(trial.surplusChanges))
+		index := slices.IndexFunc(pools, func(pool string) bool { return trial.surplusChanges[pool] > 0 && s.getPool(pool).getSurplus() < 0 })
+		if index < 0 || slices.ContainsFunc(trial.lineNumbers, func(lineNumber int) bool { return isNamed[lineNumber] }) {
+			continue
+		}
+		if isNamed[trial.lineNumber], lineNumbers = true, append(lineNumbers, trial.lineNumbers...); len(errs) < maxListedErrors {
 			errs = append(errs, fmt.Errorf("line=%d id=%q is ambiguous: it has no response, and can have returned units of pool=%q that were resold; "+
-				"list it as a success if it took effect, or else remove the line of each attempt", trial.lineNumber, trial.id, slices.Min(deficitPools)))
+				"list it as a success if it took effect, or else remove the line of each attempt", trial.lineNumber, trial.id, pools[index]))
 		}
 	}
-	if len(errs) == 0 || slices.Equal(s.predictDeficitResults(imports, nil), s.predictDeficitResults(imports, returnedUnits)) {
-		return nil
+	if slices.Sort(lineNumbers); len(lineNumbers) > len(errs) {
+		errs = append(errs, fmt.Errorf("the attempts of all such writes are at lines=%s", strings.ReplaceAll(strings.Trim(fmt.Sprint(lineNumbers), "[]"), " ", ",")))
 	}
 	return errors.Join(errs...)
 }
 
 // runWriteTrials returns those without a conflict. Each round has one trial per id, because a request's imports share their state.
 func (s *settlement) runWriteTrials(imports []*plannedImport) (trials []writeTrial, err error) {
-	callIndexes := map[*plannedImport][][]int{}
+	writesByRound := map[*plannedImport][][]unprovenWrite{}
 	for _, planned := range imports {
-		if indexes := planned.listUnprovenCalls(); len(indexes) > 1 { // One can need the additions of another.
-			callIndexes[planned] = append(slices.Collect(slices.Chunk(indexes, 1)), indexes)
-		} else if len(indexes) == 1 {
-			callIndexes[planned] = [][]int{indexes}
+		writes := planned.listUnprovenWrites()
+		if writesByRound[planned] = slices.Collect(slices.Chunk(writes, 1)); len(writes) > 1 { // One can need the additions of another.
+			writesByRound[planned] = append(writesByRound[planned], writes)
 		}
 	}
 	for round := 0; err == nil && len(imports) > 0; round++ {
-		imports = slices.DeleteFunc(slices.Clone(imports), func(planned *plannedImport) bool { return len(callIndexes[planned]) <= round })
+		imports = slices.DeleteFunc(slices.Clone(imports), func(planned *plannedImport) bool { return len(writesByRound[planned]) <= round })
 		variants := make([]*plannedImport, len(imports))
 		for index, planned := range imports {
-			variants[index] = planned.assumeEffect(callIndexes[planned][round])
+			variants[index] = planned.assumeEffect(writesByRound[planned][round])
 		}
 		err = s.exchangeImports(variants, true)
 		for index, planned := range imports {
-			trial := writeTrial{planned.ID, planned.lineNumbers[slices.Max(callIndexes[planned][round])], map[string]int64{}}
+			trial := writeTrial{id: planned.ID, surplusChanges: map[string]int64{}}
+			for _, write := range writesByRound[planned][round] {
+				trial.lineNumber, trial.lineNumbers = write.lineNumbers[0], append(trial.lineNumbers, write.lineNumbers...)
+			}
 			for _, item := range variants[index].result.Items {
 				trial.surplusChanges[item.Pool] += item.Quantity
 			}
@@ -83,23 +112,35 @@ func (s *settlement) runWriteTrials(imports []*plannedImport) (trials []writeTri
 	return trials, err
 }
 
-// listUnprovenCalls returns the indexes of the unanswered calls that a shard applies only with a proof.
-func (planned *plannedImport) listUnprovenCalls() (indexes []int) {
+// unprovenWrite is an unanswered write that a shard applies only with a proof.
+type unprovenWrite struct {
+	// callIndex is that of its first attempt, and lineNumbers has all attempts.
+	callIndex   int
+	lineNumbers []int
+}
+
+func (planned *plannedImport) listUnprovenWrites() (writes []unprovenWrite) {
+	writeIndexes := map[attemptKey]int{}
 	for index, call := range planned.Calls {
 		if planned.HoldAction != protocol.HoldExpire && call.IsUncertain() &&
 			(call.Request.Operation == protocol.OperationAmend || call.IsUnprovenReturn() && len(planned.SharedScopes) > 0) {
-			indexes = append(indexes, index)
+			key := makeAttemptKey(&call.Request)
+			if _, found := writeIndexes[key]; !found {
+				writeIndexes[key], writes = len(writes), append(writes, unprovenWrite{callIndex: index})
+			}
+			write := &writes[writeIndexes[key]]
+			write.lineNumbers = append(write.lineNumbers, planned.lineNumbers[index])
 		}
 	}
-	return indexes
+	return writes
 }
 
-// assumeEffect returns a copy in which each unanswered call at callIndexes is a successful amendment, or a return from the grant's own scope.
-func (planned *plannedImport) assumeEffect(callIndexes []int) *plannedImport {
+// assumeEffect returns a copy in which each of writes is a successful amendment, or a return from the grant's own scope.
+func (planned *plannedImport) assumeEffect(writes []unprovenWrite) *plannedImport {
 	variant := &plannedImport{Import: planned.Import, shard: planned.shard}
 	variant.Calls = slices.Clone(planned.Calls)
-	for _, index := range callIndexes {
-		if call := &variant.Calls[index]; call.Request.Operation == protocol.OperationAmend {
+	for _, write := range writes {
+		if call := &variant.Calls[write.callIndex]; call.Request.Operation == protocol.OperationAmend {
 			call.Response = nil
 		} else {
 			variant.SharedScopes = nil

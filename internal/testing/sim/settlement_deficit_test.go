@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,4 +97,16 @@ func TestSettlementSkipsAnUnansweredExchangeThatCannotChangeItsResult(t *testing
 	}
 	_, err := scenario.Settle(makeFile(attempt, makeLine(makePoolGrant(hold.ID, "floor", 3), nil)))
 	scenario.require(errors.Is(err, disaster.ErrDeficit), "err=%v, expected a deficit that the exchange cannot cover", err)
+}
+
+func TestSettlementListsEveryAttemptOfAmbiguousWritesAtOnce(t *testing.T) {
+	scenario, id := newSoldOutFloor(t)
+	var lines []disaster.RecordedCall
+	var lineNumbers []string
+	for index := range 60 { // 30 exchanges have two attempts each.
+		lines = append(lines, makeUnansweredCall(makeAmendment(id, fmt.Sprint("exchange-", index%30), map[string]int64{"floor": -2, showPool: 2})))
+		lineNumbers = append(lineNumbers, fmt.Sprint(index+1))
+	}
+	lines = append(lines, makeLine(makePoolHold(scenario.MakeID(0), "floor"), nil))
+	scenario.expectRefusedSettlement(makeFile(lines...), "lines="+strings.Join(lineNumbers, ","))
 }
