@@ -1,6 +1,8 @@
 package disaster
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -77,11 +79,53 @@ func (s *settlement) matchClaims(imports []*plannedImport) error {
 // selectSpentRaises covers deficits with the raises that had no response, and that the lost commits may have minted.
 func (s *settlement) selectSpentRaises(optional []*plannedImport) (selected []*plannedImport) {
 	for _, mint := range optional {
-		if pool := s.getPool(mint.Calls[0].Request.Pool); mint.claim != nil && mint.claim.result.Conflict == "" && mint.result.AddedCount > 0 &&
-			len(mint.result.OperatorGrants) == 0 && pool.getSurplus() < 0 {
+		if pool := s.getPool(mint.Calls[0].Request.Pool); mint.canCoverDeficit() && pool.getSurplus() < 0 {
 			pool.importedUnits += mint.Calls[0].Request.Quantity
 			selected = append(selected, mint.claim, mint)
 		}
 	}
 	return selected
+}
+
+func (planned *plannedImport) canCoverDeficit() bool {
+	return planned.claim != nil && planned.claim.result.Conflict == "" && planned.result.AddedCount > 0 && len(planned.result.OperatorGrants) == 0
+}
+
+// checkSpentRaises fails if a deficit does not prove the raise that selectSpentRaises has added to imports, because
+// returnedUnits, expired holds or smaller raises of optional can cover it. The raise would put units on sale that may not exist.
+func (s *settlement) checkSpentRaises(imports, optional []*plannedImport, returnedUnits map[string]int64) error {
+	expiringUnits, isPlanned := map[string]int64{}, map[*plannedImport]bool{}
+	for _, planned := range imports {
+		isPlanned[planned] = true
+		if planned.result.HeldUntilMillis != 0 && planned.HoldAction != protocol.HoldExpire && !planned.isExpiredByDefault() &&
+			(s.mayBeOverdue(planned) || planned.hasUnknownExpiry()) {
+			for _, item := range planned.result.Items {
+				expiringUnits[item.Pool] += item.Remaining
+			}
+		}
+	}
+	unselected := map[string][]int64{}
+	for _, mint := range optional {
+		if request := &mint.Calls[0].Request; mint.canCoverDeficit() && !isPlanned[mint] {
+			unselected[request.Pool] = append(unselected[request.Pool], request.Quantity)
+		}
+	}
+	var errs []error
+	for _, mint := range optional {
+		if !mint.canCoverDeficit() || !isPlanned[mint] {
+			continue
+		}
+		raise := &mint.Calls[0].Request
+		surplus := s.getPool(raise.Pool).getSurplus() - raise.Quantity + returnedUnits[raise.Pool] + expiringUnits[raise.Pool]
+		for _, quantity := range unselected[raise.Pool] {
+			if quantity < raise.Quantity && surplus < 0 {
+				surplus += quantity
+			}
+		}
+		if surplus >= 0 {
+			errs = append(errs, fmt.Errorf("line=%d id=%q is ambiguous: it has no response, and an expired hold or another unanswered write can explain the sales of pool=%q "+
+				"without this raise; list it as a success if the pool has delta=%d more units, or else remove the line of each attempt", mint.lineNumbers[0], mint.ID, raise.Pool, raise.Quantity))
+		}
+	}
+	return errors.Join(errs...)
 }

@@ -25,8 +25,9 @@ type writeTrial struct {
 }
 
 // checkUnappliedWrites fails if such writes would spare a hold that expireGuessedHolds expires, or cover a deficit that it leaves.
+// It also checks the unanswered raises among imports.
 func (s *settlement) checkUnappliedWrites(imports, optionalRaises []*plannedImport) error {
-	if s.checkDeficits() == nil {
+	if s.checkDeficits() == nil && !slices.ContainsFunc(imports, (*plannedImport).isOptional) {
 		return nil
 	}
 	trials, err := s.runWriteTrials(imports)
@@ -34,11 +35,12 @@ func (s *settlement) checkUnappliedWrites(imports, optionalRaises []*plannedImpo
 		return err
 	}
 	trials = s.omitSoldOutTrials(trials, slices.Concat(imports, optionalRaises))
+	returnedUnits := sumReturnedUnits(trials)
 	err = s.describeAmbiguousTrials(trials)
-	if err == nil || slices.Equal(s.predictDeficitResults(imports, nil), s.predictDeficitResults(imports, sumReturnedUnits(trials))) {
-		return nil
+	if err != nil && slices.Equal(s.predictDeficitResults(imports, nil), s.predictDeficitResults(imports, returnedUnits)) {
+		err = nil
 	}
-	return err
+	return errors.Join(err, s.checkSpentRaises(imports, optionalRaises, returnedUnits))
 }
 
 // sumReturnedUnits returns by pool the most that trials can add to its surplus. The trials of an id are alternatives.

@@ -99,6 +99,30 @@ func TestSettlementSkipsAnUnansweredExchangeThatCannotChangeItsResult(t *testing
 	scenario.require(errors.Is(err, disaster.ErrDeficit), "err=%v, expected a deficit that the exchange cannot cover", err)
 }
 
+func makeHallRaise(id string, delta int64) protocol.Request {
+	raise := makeAdjustment(id, delta)
+	raise.Pool = "hall"
+	return raise
+}
+
+func TestSettlementNamesAnUnansweredRaiseThatTheDeficitDoesNotProve(t *testing.T) {
+	scenario, id := newSoldOutFloor(t)
+	raise := makeUnansweredCall(makeHallRaise(scenario.MakeID(0), 50))
+	hold, resale := makeLine(makePoolHold(scenario.MakeID(0), "balcony"), nil), makeLine(makePoolGrant(scenario.MakeID(0), "balcony", 2), nil)
+	release, text := makeLine(makeRelease(id, "refund", 2), nil), fmt.Sprintf("line=1 id=%q is ambiguous", raise.Request.ID)
+	for _, lines := range [][]disaster.RecordedCall{
+		{raise, makeUnansweredCall(makeFloorExchange(id, showPool)), resale},
+		{raise, release, hold, resale},
+		{raise, makeUnansweredCall(makeHallRaise(scenario.MakeID(0), 2)), resale},
+	} {
+		scenario.expectRefusedSettlement(makeFile(lines...), text)
+	}
+	// The hold's expiry cannot cover a deficit of 4. An equal raise leads to the same limit.
+	scenario.settle(makeFile(raise, makeUnansweredCall(makeHallRaise(scenario.MakeID(0), 50)), hold, resale))
+	scenario.expectOrder(hold.Request.ID, protocol.StateHeld, 2)
+	scenario.expectLimitAndUnallocated("hall", 54, 46)
+}
+
 func TestSettlementListsEveryAttemptOfAmbiguousWritesAtOnce(t *testing.T) {
 	scenario, id := newSoldOutFloor(t)
 	var lines []disaster.RecordedCall
