@@ -10,6 +10,7 @@
 A row that is another's parent is exempt. A column named like `parent` is refused while that one is missing, unless `--ignore-column` names it.
 
 **Review.** A model found that the first version refused `Sum 41` after two pools with a limit of 0, and real pools with an opening time. Such rows no longer count (`TestRowsWithoutUnitsMakeNoSubtotal`). One missed subtotal also hid all later ones.
+A second model tried 13 files on real processes. The sums omit a real pool with such a word, so the subtotal of its group is missed, and a later such pool is refused if it equals the sum of the others.
 
 **Limit.** The subtotal of a single row, one above its rows, or one in another language, still becomes a pool. No order names it, so it sells nothing.
 

@@ -22,7 +22,14 @@ The deficit does not prove the write: a hold without a body can have expired ins
 ## Cost and limits
 
 A file in which such a hold has really expired beside such a write is now refused until the operator removes the line, because it equals the file of the bug.
-An unanswered raise still covers a deficit first, which contradicts no response. Other subsets of three or more unanswered writes of one id are not tried, nor is a return on an id that another scope has closed.
+Other subsets of three or more unanswered writes of one id are not tried, since their number is exponential (`TestKnownBugSettlementMissesTwoOfThreeUnansweredExchanges`), nor is a return on an id that another scope has closed.
+
+## Review
+
+A model tried a cut with 4,300 lines on real processes: 200 holds without bodies had expired and were resold, beside 300 unanswered exchanges without effect. The earlier build settled that rightly, by its guess.
+The fix refused it, 20 ids at a time, so it took 15 edits. Now the error lists every attempt's line, and one edit suffices (`TestSettlementListsEveryAttemptOfAmbiguousWritesAtOnce`).
+Each retry also added a round of dry runs: 1,500 attempts of one exchange took 27 s per run, and now 0.3 s. No dry run or refusal changed the order and the two pools that the model read.
+It also found that [an unanswered raise could oversell](bug-settlement-applied-unproven-raise.md).
 
 ## Test
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // newSoldOutFloor has a recovered site with an order of all 4 units of "floor" and of its parent "hall".
@@ -133,4 +134,16 @@ func TestSettlementListsEveryAttemptOfAmbiguousWritesAtOnce(t *testing.T) {
 	}
 	lines = append(lines, makeLine(makePoolHold(scenario.MakeID(0), "floor"), nil))
 	scenario.expectRefusedSettlement(makeFile(lines...), "lines="+strings.Join(lineNumbers, ","))
+}
+
+// See journal/bug-settlement-ignored-unanswered-exchange.md.
+func TestKnownBugSettlementMissesTwoOfThreeUnansweredExchanges(t *testing.T) {
+	knownbug.ExpectFailure(t, "err=<nil>", func(t *testing.T) {
+		scenario, id := newSoldOutFloor(t)
+		scenario.expectRefusedSettlement(makeFile(
+			makeUnansweredCall(makeAmendment(id, "without-effect", map[string]int64{"floor": -4, "balcony": 4})),
+			makeUnansweredCall(makeFloorExchange(id, "balcony")),
+			makeUnansweredCall(makeAmendment(id, "second", map[string]int64{"balcony": -2, showPool: 2})),
+			makeLine(makePoolHold(scenario.MakeID(0), "balcony"), nil)), "is ambiguous")
+	})
 }

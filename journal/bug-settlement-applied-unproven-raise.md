@@ -1,0 +1,15 @@
+# A settlement applied a raise that had never happened
+
+A model that reviewed [a related fix](bug-settlement-ignored-unanswered-exchange.md) showed it on real processes. `121a5fa5` has it too.
+
+**Symptom.** A site with the origin of a sold-out pool of 100 was cut off. A hold expired there and was resold, and its line had no body. An unanswered raise by 50 had reached no node.
+After the settlement the limit was 150, and a further grant succeeded. An unanswered exchange instead of the hold had the same result.
+
+**Cause.** Any deficit counted as the proof of an unanswered raise, before the other explanations were considered.
+
+**Fix.** The command names the raise's line if the holds that can have expired, the unanswered writes that return units, and the smaller unanswered raises can cover the deficit together.
+Applying those instead would be a guess too, which can expire a live hold. Of equal raises the first still applies, since the limit is the same.
+
+**Cost.** If such a raise has really taken effect, the operator must list it as a success. A raise beside an exchange takes two edits.
+
+**Test.** `TestSettlementNamesAnUnansweredRaiseThatTheDeficitDoesNotProve`.
