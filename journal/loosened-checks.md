@@ -53,6 +53,12 @@ All were read.
 | `99eb642c` | It exempts a node's recovery step from the check of a report's map version. That step reads no shard |
 | `a2d59892`, `2f519a14`, `5efa7561` | Set-up only. No assertion changed |
 
+## An expiry that only a read showed
+
+Seed 72 of `TestLossSeeds` failed with "both confirmed and expired". A read had shown a hold's expiry, the site was lost, and a confirm got no response. The simulator's file had no reads, so the hold got its TTL again,
+as the [guarantees](../docs/guarantees.md) state for an expiry that no response in the file shows. The file now has that read's body, which the runbook permits (`addReadExpiries`), and the settlement keeps the expiry.
+No assertion, seed or limit changed. A second model traced the seed independently, and agreed with the change.
+
 ## Excused stalls
 
 Seeds 1 to 600 all passed. At the end of their outages, 1,130 shards had an intact, available majority, and the oracle let 169 of them wait, in 39 seeds. Each had to serve after the heal.

@@ -24,7 +24,30 @@ func (simulator *Simulator) ListRecordedCalls() (recorded []disaster.RecordedCal
 			recorded[len(recorded)-1].Response = &protocol.Response{Code: protocol.CodeTimeout}
 		}
 	}
+	simulator.addReadExpiries(recorded)
 	return recorded
+}
+
+// addReadExpiries gives a hold with an unanswered confirm or extension the body of a later read that has shown its expiry.
+// Without that body, docs/guarantees.md lets the hold get its TTL again.
+func (simulator *Simulator) addReadExpiries(recorded []disaster.RecordedCall) {
+	hasPendingWrite, expiredReads := map[string]bool{}, map[string]*protocol.Response{}
+	for _, call := range simulator.recorder.calls {
+		switch request := &call.Request; {
+		case request.Operation == protocol.OperationGetGrant && call.Response.Code == protocol.CodeOK && call.Response.Grant.State == protocol.StateExpired:
+			expiredReads[request.ID] = &call.Response
+		case !call.IsFinal() && (request.Operation == protocol.OperationConfirm || request.Operation == protocol.OperationExtend):
+			hasPendingWrite[request.ID] = true
+		}
+	}
+	for index := range recorded {
+		call := &recorded[index]
+		if read := expiredReads[call.Request.ID]; read != nil && hasPendingWrite[call.Request.ID] &&
+			call.Request.Operation == protocol.OperationGrant && call.IsSuccess() &&
+			slices.ContainsFunc(call.Request.ListItems(), func(item protocol.Item) bool { return item.Pool == read.Grant.Pool }) {
+			call.Response = new(*read)
+		}
+	}
 }
 
 // listDistinctWrites returns, in the order of their responses, the first final attempt of each write, or else its first.
