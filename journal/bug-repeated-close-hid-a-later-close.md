@@ -14,3 +14,17 @@ A model of the histories showed the same for an unanswered close, whose repeat b
 
 **Test.** `TestRepeatOfALostCloseHidesNoLaterCloseAfterAFurtherLoss`. `TestRandomSaleHistoriesWithAFurtherLossEndInTheirTrueStateOrSellLess` had 38 wrong states in 30,000 histories, and has none.
 On real processes the pool stays closed, with a backup and with an added site.
+
+## Review
+
+Another model sent the same random calls to 120 pools on real processes, with this rule and before the rules for an added shard, and discarded a quarter of the responses.
+The states were equal after the loss of one site, after a first total loss, and after a later one with a `KNOWN UNTIL`. The first random test has the same outcomes as before it shared its code.
+
+**A regression.** After an earlier, settled recovery and with an unknown `KNOWN UNTIL`, two pools stayed closed despite an acknowledged open. Every stamp counts as later then,
+and a close without a success had never "succeeded before" the open, however old its line was.
+
+**Fix.** A close without a success counts only if one of its attempts follows the lost call's first line. The states are now equal there too: `TestEarlierUnansweredCloseUndoesNoLostOpen`.
+
+**Still open.** If that close is repeated after the lost open, the pool stays closed: `TestKnownBugReplayOfAnInheritedCloseUndoesALostOpen`. With an unknown `KNOWN UNTIL`, the model of the histories
+ends so in 50 of 11,034 that were right before, and in 83 that were refused. The lines are those of a close that first took effect between two recoveries.
+A shard could report whether a settlement separates its recoveries, which was not tried.

@@ -24,3 +24,7 @@ The true file of both histories has the same lines as that of a reuse, so `settl
 ## Test
 
 `TestKnownBugReusedIDProvesNoUnansweredDeletion`. `TestIDOfTwoHistoriesProvesNoDeletion` fails with the reverted fix.
+
+## Review
+
+Another model compared the revert with the code before the rule, and saw that test fail with the rule. On real processes, the file of both histories is refused again.

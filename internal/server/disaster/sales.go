@@ -19,10 +19,8 @@ import (
 type listedSaleCall struct {
 	protocol.SaleCall
 	firstLine, successLine int
-}
-
-func (call *listedSaleCall) hasSucceededBefore(other *listedSaleCall) bool {
-	return call.successLine != 0 && call.successLine < other.firstLine
+	// lastLine is successLine, or the last attempt of a call without a success.
+	lastLine int
 }
 
 // saleEvidence is what orders a call that only the file has against those that the shards have.
@@ -81,7 +79,7 @@ func groupSaleCalls(lines []RecordedCall) map[string][]*listedSaleCall {
 		if call := byID[key]; call.successLine == 0 {
 			call.SaleCall = protocol.MakeSaleCall(request)
 			call.ID, call.IDHash, call.IsApplied = key[1], ledger.HashSaleCallID(key[1]), true
-			if line.IsSuccess() {
+			if call.lastLine = line.LineNumber; line.IsSuccess() {
 				call.successLine = line.LineNumber
 			}
 		}
@@ -192,17 +190,17 @@ func selectLastCall(calls []*listedSaleCall) *listedSaleCall {
 	})
 }
 
-// isLaterClose recognizes a close from between two recoveries that no settlement separates, unless it had succeeded before lost.
+// isLaterClose recognizes a close from between two recoveries that no settlement separates, unless its lastLine precedes lost.
 // It need not be in force, since the repeat of a lost close can have a higher stamp.
 func (evidence saleEvidence) isLaterClose(lost, known *listedSaleCall, saved protocol.SaleCall) bool {
-	return saved.IsClose() && evidence.knownUntilMillis > 0 && saved.TimeMillis > evidence.knownUntilMillis && !known.hasSucceededBefore(lost)
+	return saved.IsClose() && evidence.knownUntilMillis > 0 && saved.TimeMillis > evidence.knownUntilMillis && known.lastLine > lost.firstLine
 }
 
 // isOrderAmbiguous reports whether the lines of a lost and a known call contradict the order that the stamp of the known one implies.
 func (evidence saleEvidence) isOrderAmbiguous(lost, known *listedSaleCall, saved *protocol.SaleCall) bool {
 	switch {
 	case evidence.isSinceRecovery(saved):
-		return known.hasSucceededBefore(lost)
+		return known.successLine != 0 && known.successLine < lost.firstLine
 	case evidence.isFirstTotalLoss: // The later line is a replay. That inference may close a pool, but never opens one.
 		return known.firstLine > lost.successLine && !lost.IsClose()
 	default:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // makePendingClose returns the line of a close that no shard has, as if a lost site had saved it during a cut.
@@ -159,6 +160,38 @@ func TestRepeatOfALostCloseHidesNoLaterCloseAfterAFurtherLoss(t *testing.T) {
 	scenario.replaceSite(0)
 	scenario.settle(makeFile(lost[0], lost[1], closing, repeat))
 	scenario.expectAtShards(protocol.CodePoolClosed, showPool, scenario.cluster.ListShards())
+}
+
+// loseOpenAfterUnansweredClose loses only the open, in the cluster's second recovery. KNOWN UNTIL is unknown after a forced
+// one, so the stamp of the close can be from between the two.
+func loseOpenAfterUnansweredClose(t *testing.T) (_ *scenario, closing, open disaster.RecordedCall) {
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+	scenario.RunFor(witnessDelay)
+	scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
+	scenario.settleFromHistory()
+	closing = makeUnansweredCall(scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0)).Request)
+	scenario.RunFor(witnessDelay)
+	restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
+	open = scenario.recordWrite(0, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 0))
+	scenario.rollBackSite(restoreDisks)
+	return scenario, closing, open
+}
+
+func TestEarlierUnansweredCloseUndoesNoLostOpen(t *testing.T) {
+	t.Parallel()
+	scenario, closing, open := loseOpenAfterUnansweredClose(t)
+	scenario.settle(makeFile(closing, open))
+	scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
+}
+
+// See journal/bug-repeated-close-hid-a-later-close.md.
+func TestKnownBugReplayOfAnInheritedCloseUndoesALostOpen(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "pool_closed", func(t *testing.T) {
+		scenario, closing, open := loseOpenAfterUnansweredClose(t)
+		scenario.settle(makeFile(closing, open, scenario.recordWrite(0, closing.Request)))
+		scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
+	})
 }
 
 // The open is sent until it succeeds, which may be after the settlement.
