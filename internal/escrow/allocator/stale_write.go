@@ -1,18 +1,22 @@
 package allocator
 
 import (
+	"maps"
 	"strings"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
 // "Freed ids" in spec/adjustments.md.
 
-// maxStaleWrites bounds the memory of leader.staleWrites. A dropped entry can only make a call stale once more.
-const maxStaleWrites = 1 << 16
+const (
+	// maxStaleWrites bounds the memory of leader.staleWrites. A dropped entry makes a call stale once more, and ends its hold's wait.
+	maxStaleWrites = 1 << 16
+	// staleRepeatTimeout exceeds the longest usable round trip between sites, and the time for which a stalled router refuses stale writes.
+	staleRepeatTimeout = 1500 * time.Millisecond
+)
 
 // staleWrite lets the repeat of a stale write pass, however many other pools are deleted during its round trip.
 type staleWrite struct {
@@ -50,7 +54,7 @@ func (calls *callTable) admitAfterDeletions(current *call) bool {
 			entry = staleWrite{tick: calls.ledger.AdvanceDeletionClock(), awaitedUntil: entry.awaitedUntil}
 		}
 		if current.request.Operation.PreventsExpiry() && calls.isTimely(current) {
-			entry.awaitedUntil = calls.now.Monotonic + timing.ExpiryGracePeriod
+			entry.awaitedUntil = calls.now.Monotonic + staleRepeatTimeout
 		}
 		calls.putStaleWrite(id, entry)
 		calls.completeAsStale(current)
@@ -60,7 +64,10 @@ func (calls *callTable) admitAfterDeletions(current *call) bool {
 
 func (calls *callTable) putStaleWrite(id string, entry staleWrite) {
 	if len(calls.staleWrites) >= maxStaleWrites {
-		clear(calls.staleWrites)
+		maps.DeleteFunc(calls.staleWrites, func(_ string, entry staleWrite) bool { return entry.awaitedUntil <= calls.now.Monotonic })
+		if len(calls.staleWrites) > maxStaleWrites/2 { // Otherwise each call could scan the map.
+			clear(calls.staleWrites)
+		}
 	}
 	calls.staleWrites[strings.Clone(id)] = entry // id may be part of a large request buffer.
 }

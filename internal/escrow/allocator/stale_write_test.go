@@ -2,10 +2,10 @@ package allocator
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/timing"
 )
 
 // renewStaleCall expects that request is stale, and returns its router's repeat.
@@ -50,9 +50,10 @@ func TestWriteFromBeforeARecoveryIsStale(t *testing.T) {
 	shard.expectCode(protocol.CodeOK, shard.renewStaleCall(protocol.Request{Operation: protocol.OperationCancel, ID: "order", NextDeletionTick: 1}))
 }
 
+// A round trip between sites can take 1.4 s, and a node that has stalled refuses stale writes for 1 s.
 func TestHoldAwaitsTheRepeatOfATimelyStaleConfirm(t *testing.T) {
-	const ttlMillis = 1000
-	shard, graceMillis := newSingleShard(t), int(timing.ExpiryGracePeriod.Milliseconds())
+	const ttlMillis, repeatDelayMillis, maxWaitMillis = 1000, 1400, 1500
+	shard := newSingleShard(t)
 	runForMillis := func(durationMillis int) {
 		for range durationMillis {
 			shard.now.WallMillis++
@@ -67,12 +68,15 @@ func TestHoldAwaitsTheRepeatOfATimelyStaleConfirm(t *testing.T) {
 	}
 	runForMillis(ttlMillis - 50)
 	for _, id := range []string{"repeated", "abandoned"} {
-		repeats[id] = shard.renewStaleCall(protocol.Request{Operation: protocol.OperationConfirm, ID: id, NextDeletionTick: 1})
+		repeats[id] = shard.renewStaleCall(protocol.Request{Operation: protocol.OperationConfirm, ID: id, NextDeletionTick: 1, ReceivedAtMillis: shard.now.WallMillis})
 	}
-	runForMillis(graceMillis / 2)
+	for index := range maxStaleWrites { // The entries of other ids must not displace the wait.
+		shard.allocator.calls.putStaleWrite(strconv.Itoa(index), staleWrite{})
+	}
+	runForMillis(repeatDelayMillis)
 	shard.expectCode(protocol.CodeOK, repeats["repeated"])
 	shard.renewStaleCall(protocol.Request{Operation: protocol.OperationConfirm, ID: "abandoned", NextDeletionTick: 1})
-	runForMillis(graceMillis/2 + 10)
+	runForMillis(maxWaitMillis - repeatDelayMillis + 10)
 	shard.expectCode(protocol.CodeExpired, repeats["abandoned"])
 }
 
