@@ -69,6 +69,9 @@ func (leader *leader) getRemainingGrace(record *ledger.Record) (remaining time.D
 
 // isLateDuringGrace reports whether a confirm or an extension would succeed only because of the grace period, which is not meant for it.
 func (leader *leader) isLateDuringGrace(current *call, record *ledger.Record) bool {
+	if awaitedUntil := leader.staleWrites[current.request.ID].awaitedUntil; awaitedUntil != 0 && current.arrivedAt < awaitedUntil {
+		return false // It may be a caller's repeat of the timely call that was stale.
+	}
 	receivedAtMillis := cmp.Or(current.request.ReceivedAtMillis, leader.now.WallMillis) // An earlier release sends none.
 	lateness := time.Duration(receivedAtMillis-record.GetExpiryMillis()) * time.Millisecond
 	return current.request.Operation.PreventsExpiry() && lateness >= timing.MaxFailoverTime && leader.now.Monotonic+leader.getTimeToDeadline(record) <= current.arrivedAt

@@ -72,8 +72,9 @@ func (calls *callTable) putStaleWrite(id string, entry staleWrite) {
 	calls.staleWrites[strings.Clone(id)] = entry // id may be part of a large request buffer.
 }
 
-// isTimely ignores staleWrite.awaitedUntil, so that stale calls cannot postpone an expiry forever.
+// isTimely omits staleWrite.awaitedUntil from the hold's lifetime, so that stale calls cannot postpone an expiry forever.
 func (calls *callTable) isTimely(current *call) bool {
 	record, _, err := calls.ledger.GetRecord(current.request.ID)
-	return !calls.recordError(err) && record.State == protocol.StateHeld && calls.now.Monotonic+calls.getTimeToGraceEnd(&record) > current.arrivedAt
+	return !calls.recordError(err) && record.State == protocol.StateHeld && calls.now.Monotonic+calls.getTimeToGraceEnd(&record) > current.arrivedAt &&
+		!calls.isLateDuringGrace(current, &record)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
@@ -78,6 +79,22 @@ func TestHoldAwaitsTheRepeatOfATimelyStaleConfirm(t *testing.T) {
 	shard.renewStaleCall(protocol.Request{Operation: protocol.OperationConfirm, ID: "abandoned", NextDeletionTick: 1})
 	runForMillis(maxWaitMillis - repeatDelayMillis + 10)
 	shard.expectCode(protocol.CodeExpired, repeats["abandoned"])
+}
+
+// A router that has stalled responds 503 to a stale confirm, so the repeat is its caller's, with a later time of receipt.
+func TestCallersRepeatOfAStaleConfirmIsJudgedByTheFirstReceipt(t *testing.T) {
+	const codeUndecided protocol.Code = 0
+	for firstReceiptMillis, expected := range map[int64]protocol.Code{900: protocol.CodeOK, 2100: codeUndecided} {
+		shard := newSingleShard(t)
+		shard.createPools(10, testPool)
+		shard.deleteUnusedPool()
+		shard.expectCode(protocol.CodeOK, makeCart("order", 1000, testPool))
+		shard.now.Monotonic += 2100 * time.Millisecond // The leader's own stall starts a grace period.
+		shard.now.WallMillis = 2100
+		repeat := shard.renewStaleCall(protocol.Request{Operation: protocol.OperationConfirm, ID: "order", NextDeletionTick: 1, ReceivedAtMillis: firstReceiptMillis})
+		repeat.ReceivedAtMillis = 2100
+		shard.expectCode(expected, repeat)
+	}
 }
 
 func TestCopyOfAnOutOfScopeCallDoesNotTakeTheFreedID(t *testing.T) {
