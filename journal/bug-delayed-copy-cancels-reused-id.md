@@ -17,7 +17,7 @@ The same rule covers a restricted token's grant or adjustment, whose `403` is no
 - A stale confirm could lose its hold during the extra round trip, so the hold waits for the repeat.
 
 **Cost.** After a deletion or a recovery, a router's writes to grants, and restricted tokens' grants, take one more round trip to each shard until the first stale response has arrived.
-Each stale id costs a row write, and up to 65,536 entries stay in a leader's memory. A hold whose confirm was stale can expire 750 ms late. Requests, responses and the deletion row have appended fields.
+Each stale id costs a row write, and up to 65,536 entries stay in a leader's memory. A hold whose confirm was stale can expire 1.5 s late. Requests, responses and the deletion row have appended fields.
 
 **Limits.** Routers and leaders of `121a5fa5` apply no rule. A detached confirm, whose caller got `503`, keeps its own check by time.
 
@@ -37,3 +37,16 @@ On real processes no grant was then lost, after pauses of 0.5 s and 5 s. The tes
 **Still open.** An attempt that the network delays on its way to a running node is identical to a new request for the id's next grant, which must succeed. Only ids that are never reused would exclude it.
 By reading, the rule also misses a stall during which no timer of the node is due, a backlog that takes over 1 s to read, a node that leads the shard again by then, and an attempt in a paused proxy.
 `TestKnownBugAttemptThatArrivesAfterADeletionActsOnTheReusedID` shows the first case.
+
+## Review
+
+A model reviewed both fixes on real processes. Holds, extensions, amendments, releases and cancels ran beside continuous deletions: with kills and pauses, through a proxy whose nodes stalled in turn, with round trips of 1.1 s,
+and during an upgrade from `121a5fa5` and a rollback. No write was stuck or executed twice, nor refused after a site's recovery or a restart. An attempt in a paused node's socket had no effect after 1.3 s, and still had after 0.4 s.
+Clock steps, restores and growth were only read.
+
+It found that an unrelated deletion made a timely confirm end in `409 expired`, which `121a5fa5` accepts:
+- The hold waited 750 ms, which is less than a slow round trip, and than a stalled node's second of refusals. It now waits 1.5 s, and a full table of stale writes keeps such waits unless they are over half of it.
+- The caller's repeat after that `503` counted as late. It is now judged by the first attempt.
+
+The tests are `TestHoldAwaitsTheRepeatOfATimelyStaleConfirm` and `TestCallersRepeatOfAStaleConfirmIsJudgedByTheFirstReceipt`. A still later repeat fails, as `TestKnownBugLateRepeatOfATimelyStaleConfirmExpires` shows:
+the leader cannot execute the stale call, which may be for the id's earlier grant, and a longer wait would delay the expiry beyond 2 s.

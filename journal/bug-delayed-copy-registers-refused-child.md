@@ -13,3 +13,5 @@
 **Limit.** A creation has no id, so an attempt that got `503` can still register the child after another attempt got `404`.
 
 **Test.** `TestCopyOfARefusedRegistrationRegistersNoChild`.
+
+**Review.** A model read the fix and reran the first case on real processes: none of 30 deletions was refused.

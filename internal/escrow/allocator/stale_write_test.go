@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // renewStaleCall expects that request is stale, and returns its router's repeat.
@@ -95,6 +96,19 @@ func TestCallersRepeatOfAStaleConfirmIsJudgedByTheFirstReceipt(t *testing.T) {
 		repeat.ReceivedAtMillis = 2100
 		shard.expectCode(expected, repeat)
 	}
+}
+
+// Its router has failed or responded 503. See journal/bug-delayed-copy-cancels-reused-id.md.
+func TestKnownBugLateRepeatOfATimelyStaleConfirmExpires(t *testing.T) {
+	knownbug.ExpectFailure(t, fmt.Sprintf("got code=%d,", protocol.CodeExpired), func(t *testing.T) {
+		shard := newSingleShard(t)
+		shard.createPools(10, testPool)
+		shard.deleteUnusedPool()
+		shard.expectCode(protocol.CodeOK, makeCart("order", 1000, testPool))
+		repeat := shard.renewStaleCall(protocol.Request{Operation: protocol.OperationConfirm, ID: "order", NextDeletionTick: 1})
+		shard.runIterations(2000)
+		shard.expectCode(protocol.CodeOK, repeat)
+	})
 }
 
 func TestCopyOfAnOutOfScopeCallDoesNotTakeTheFreedID(t *testing.T) {
