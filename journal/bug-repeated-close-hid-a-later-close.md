@@ -23,8 +23,8 @@ The states were equal after the loss of one site, after a first total loss, and 
 **A regression.** After an earlier, settled recovery and with an unknown `KNOWN UNTIL`, two pools stayed closed despite an acknowledged open. Every stamp counts as later then,
 and a close without a success had never "succeeded before" the open, however old its line was.
 
-**Fix.** A close without a success counts only if one of its attempts follows the lost call's first line. The states are now equal there too: `TestEarlierUnansweredCloseUndoesNoLostOpen`.
+**Fix.** A close without a success counts only if one of its attempts follows the lost call's first line. Both pools now sell: `TestEarlierUnansweredCloseUndoesNoLostOpen`.
 
 **Still open.** If that close is repeated after the lost open, the pool stays closed: `TestKnownBugReplayOfAnInheritedCloseUndoesALostOpen`. With an unknown `KNOWN UNTIL`, the model of the histories
 ends so in 50 of 11,034 that were right before, and in 83 that were refused. The lines are those of a close that first took effect between two recoveries.
-A shard could report whether a settlement separates its recoveries, which was not tried.
+On real processes, 3 of 480 pools did, which the earlier rules had opened. A shard could report whether a settlement separates its recoveries, which was not tried.
