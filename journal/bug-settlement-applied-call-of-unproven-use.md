@@ -16,12 +16,15 @@ Only an acknowledged call made an unanswered grant count as an earlier use. In t
 ## Fix
 
 An unanswered grant with a pool that has no deletion is dropped if another decision of its id is acknowledged after its calls, since that would have been a conflict.
-An unanswered call is ignored if it follows a decision whose pools are all deleted, and precedes every line of the last grant.
+That fixes the first form: `TestUnansweredGrantWithoutEffectHidesNoEarlierUse`. A second model compared it with the previous build on real processes, with 7,700 random orders, also with parent pools and two sites. It made no order wrong.
 
-Cost: if the file omits an earlier attempt of the last grant, such a call can have been that order's. It then takes effect only when the application repeats it.
+## Still open
 
-An unanswered call that follows an attempt of the last grant is still applied to it, unless the earlier use is proven. The file is the same as if that attempt had taken effect.
+The second form is open: `TestKnownBugUnansweredCallOfAnUnprovenUseGoesToTheNextOrder`.
 
-## Test
+A rule ignored each unanswered call that followed a decision whose pools were all deleted, and preceded every line of the last grant. It was reverted.
+With one line per write, the last grant's line can be that of its retry, so the rule also dropped that order's calls, even after the deletion's success.
+Of 300 random orders of that form on real processes, it gave 107 a wrong state, and refused 27, that the previous build settled rightly: `TestUnansweredReleaseAfterADeletionGoesToTheNextOrder`.
+None of them lost units. The same rule for only the calls before the deletion's line fixed the fuzzer's case and changed none of the 300, but has had no review.
 
-`TestUnansweredGrantWithoutEffectHidesNoEarlierUse` and `TestUnansweredCallOfAnUnprovenUseSparesTheNextOrder`. The fuzzer's two cases pass on real processes too.
+No such rule covers a call that follows an ineffective attempt of the last grant. The file is the same as if that attempt had taken effect, so a settlement could only refuse both.

@@ -237,8 +237,6 @@ func (trace *useTrace) mayBeOfCompactedUse(call *RecordedCall) bool {
 func (trace *useTrace) assignEarlyCall(use *idUse, index int, call *RecordedCall) (isSelected, isAmbiguous bool) {
 	leavesNoResult := call.Request.Operation == protocol.OperationConfirm || call.Request.Operation == protocol.OperationCancel
 	switch {
-	case call.IsUncertain() && trace.followsErasedAttempt(index):
-		return false, false
 	case trace.deletions[trace.home] == nil:
 		return true, false
 	case index < len(trace.probe.IsSaved) && trace.probe.IsSaved[index]:
@@ -247,13 +245,6 @@ func (trace *useTrace) assignEarlyCall(use *idUse, index int, call *RecordedCall
 		isAmbiguous = leavesNoResult && len(trace.probe.Pools) > 0 || trace.mayPrecedeCompactedDeletion(use, call)
 		return !isAmbiguous, isAmbiguous
 	}
-}
-
-// followsErasedAttempt reports whether the call at index follows a decision whose pools are all deleted, even one that nothing proves.
-func (trace *useTrace) followsErasedAttempt(index int) bool {
-	return slices.ContainsFunc(trace.uses, func(use *idUse) bool {
-		return use.attemptIndex < index && !trace.hasLivePool(use.listLifetimePools())
-	})
 }
 
 // mayPrecedeCompactedDeletion reports whether a use that has left no sign can have ended between call and the first response of use.
