@@ -25,3 +25,6 @@ Cost: that file is refused even if the call did belong to the deleted order.
 A model compared three builds on real processes, with 7,500 random orders that had unanswered and undelivered calls. The rule newly refused two true files.
 In one, the new grant was a cart with the deleted pool, which cannot have followed the deletion. Such a call belongs to the deleted order again: `TestCallBetweenTheAttemptsOfADeletionExcludesACartOfThatPool`.
 The other is still refused, although a later response shows that the deletion's first attempt had no effect.
+`121a5fa5` settles it: `TestKnownBugSettlementRefusesACallAfterAnIneffectiveDeletion`.
+
+A second model compared the exception for carts with the previous build on real processes, with 7,700 random orders, also with parent pools and two sites. It made no order wrong.

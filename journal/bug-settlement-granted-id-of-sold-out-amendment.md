@@ -19,3 +19,8 @@ Cost: the id stays unused, so a repeat of the unanswered grant is decided anew, 
 ## Test
 
 `TestSoldOutAmendmentProvesAGrantOnlyIfItNamesAPool`. The fuzzer's cases were run again on real processes.
+
+## Review
+
+A second model compared it with the previous build on real processes, with 7,700 random orders, also with parent pools and two sites. No granted order became wrong.
+The stated cost appeared in 25 files that had been refused: the sold-out id was unused afterwards.

@@ -39,3 +39,4 @@ Test: `TestSettlementSelectsAnUnansweredGrantOnlyIfTheResponsesExcludeTheOthers`
 
 A third model compared three builds on real processes, with 7,500 random orders. The comparison made no order wrong that the previous build had settled rightly. It refuses 47 files in which that build's guess was right, and `121a5fa5` settles three of those.
 In at least one of the three, a later release names the pool of the true grant, so an exact search would accept it. That review also found [another loss](bug-settlement-applied-call-of-unproven-use.md).
+That refusal is open: `TestKnownBugSettlementRefusesCompetingGrantsThatAReplaySeparates`.
