@@ -18,13 +18,15 @@ Only an acknowledged call made an unanswered grant count as an earlier use. In t
 An unanswered grant with a pool that has no deletion is dropped if another decision of its id is acknowledged after its calls, since that would have been a conflict.
 That fixes the first form: `TestUnansweredGrantWithoutEffectHidesNoEarlierUse`. A second model compared it with the previous build on real processes, with 7,700 random orders, also with parent pools and two sites. It made no order wrong.
 
-## Still open
-
-The second form is open: `TestKnownBugUnansweredCallOfAnUnprovenUseGoesToTheNextOrder`.
+## The second form
 
 A rule ignored each unanswered call that followed a decision whose pools were all deleted, and preceded every line of the last grant. It was reverted.
 With one line per write, the last grant's line can be that of its retry, so the rule also dropped that order's calls, even after the deletion's success.
 Of 300 random orders of that form on real processes, it gave 107 a wrong state, and refused 27, that the previous build settled rightly: `TestUnansweredReleaseAfterADeletionGoesToTheNextOrder`.
-None of them lost units. The same rule for only the calls before the deletion's line fixed the fuzzer's case and changed none of the 300, but has had no review.
+None of them lost units. The same rule for only the calls before the deletion's line is in force: `TestUnansweredCallOfAnUnprovenUseSparesTheNextOrder`. It changed none of the 300, and has had no second review.
 
-No such rule covers a call that follows an ineffective attempt of the last grant. The file is the same as if that attempt had taken effect, so a settlement could only refuse both.
+Cost: if the file omits an attempt of the last grant from before that deletion, such a call can have been that order's. It then takes effect only when the application repeats it.
+
+## Still open
+
+No such rule covers a call that follows an ineffective attempt of the last grant. The file is the same as if that attempt had taken effect, so a settlement could only refuse both: `TestKnownBugUnansweredCallOfAnUnprovenUseGoesToTheNextOrder`.

@@ -237,6 +237,8 @@ func (trace *useTrace) mayBeOfCompactedUse(call *RecordedCall) bool {
 func (trace *useTrace) assignEarlyCall(use *idUse, index int, call *RecordedCall) (isSelected, isAmbiguous bool) {
 	leavesNoResult := call.Request.Operation == protocol.OperationConfirm || call.Request.Operation == protocol.OperationCancel
 	switch {
+	case call.IsUncertain() && trace.followsErasedAttempt(index):
+		return false, false
 	case trace.deletions[trace.home] == nil:
 		return true, false
 	case index < len(trace.probe.IsSaved) && trace.probe.IsSaved[index]:
@@ -245,6 +247,13 @@ func (trace *useTrace) assignEarlyCall(use *idUse, index int, call *RecordedCall
 		isAmbiguous = leavesNoResult && len(trace.probe.Pools) > 0 || trace.mayPrecedeCompactedDeletion(use, call)
 		return !isAmbiguous, isAmbiguous
 	}
+}
+
+// followsErasedAttempt reports whether the call at index lies between a decision, even one that nothing proves, and the deletion of its last pool.
+func (trace *useTrace) followsErasedAttempt(index int) bool {
+	return slices.ContainsFunc(trace.uses, func(use *idUse) bool {
+		return use.attemptIndex < index && !trace.hasLivePool(use.listLifetimePools()) && !trace.mayHaveEnded(use, trace.calls[index].LineNumber)
+	})
 }
 
 // mayPrecedeCompactedDeletion reports whether a use that has left no sign can have ended between call and the first response of use.

@@ -131,3 +131,20 @@ func TestUnansweredGrantWithoutEffectHidesNoEarlierUse(t *testing.T) {
 	scenario.settle(makeFile(makeUnansweredCall(makeGrant(id, 5)), erased, release, deletion, order))
 	scenario.expectOrder(id, protocol.StateConfirmed, 3)
 }
+
+// No response proves the order of the deleted pool, but its unanswered call precedes every line of the id's next grant.
+func TestUnansweredCallOfAnUnprovenUseSparesTheNextOrder(t *testing.T) {
+	t.Parallel()
+	for name, operation := range map[string]protocol.Operation{"release": protocol.OperationRelease, "cancel": protocol.OperationCancel} {
+		t.Run(name, func(t *testing.T) {
+			scenario, _, restoreDisks := newFridayOrder(t, 1)
+			id := scenario.MakeID(0)
+			erased := makeUnansweredCall(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
+			call := makeUnansweredCall(scenario.recordWrite(0, protocol.Request{Operation: operation, ID: id}).Request)
+			deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
+			scenario.rollBackSite(restoreDisks)
+			scenario.settle(makeFile(erased, call, deletion, order))
+			scenario.expectOrder(id, protocol.StateConfirmed, 3)
+		})
+	}
+}

@@ -9,30 +9,19 @@ import (
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
-// No response proves the order of the deleted pool. See journal/bug-settlement-applied-call-of-unproven-use.md.
+// The first line had no effect, and no response proves the order of the deleted pool. See journal/bug-settlement-applied-call-of-unproven-use.md.
 func TestKnownBugUnansweredCallOfAnUnprovenUseGoesToTheNextOrder(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		operation             protocol.Operation
-		hasIneffectiveAttempt bool
-	}{
-		"release":              {protocol.OperationRelease, false},
-		"cancel":               {protocol.OperationCancel, false},
-		"cancel_after_attempt": {protocol.OperationCancel, true},
-	} {
+	for name, operation := range map[string]protocol.Operation{"release": protocol.OperationRelease, "cancel": protocol.OperationCancel} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.ExpectFailure(t, "and remaining=3", func(t *testing.T) {
 				scenario, _, restoreDisks := newFridayOrder(t, 1)
 				id := scenario.MakeID(0)
-				var lines []disaster.RecordedCall
-				if test.hasIneffectiveAttempt {
-					lines = append(lines, makeUnansweredCall(makeGrant(id, 3)))
-				}
 				erased := makeUnansweredCall(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
-				call := makeUnansweredCall(scenario.recordWrite(0, protocol.Request{Operation: test.operation, ID: id}).Request)
+				call := makeUnansweredCall(scenario.recordWrite(0, protocol.Request{Operation: operation, ID: id}).Request)
 				deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
 				scenario.rollBackSite(restoreDisks)
-				scenario.settle(makeFile(append(lines, erased, call, deletion, order)...))
+				scenario.settle(makeFile(makeUnansweredCall(order.Request), erased, call, deletion, order))
 				scenario.expectOrder(id, protocol.StateConfirmed, 3)
 			})
 		})
