@@ -147,3 +147,15 @@ func TestKnownBugSettlementMissesTwoOfThreeUnansweredExchanges(t *testing.T) {
 			makeLine(makePoolHold(scenario.MakeID(0), "balcony"), nil)), "is ambiguous")
 	})
 }
+
+// Only the raise by 3 may have taken effect, so the first two would put a unit on sale that does not exist.
+func TestKnownBugSettlementPrefersTwoUnansweredRaisesToOneBelowTheirSum(t *testing.T) {
+	knownbug.ExpectFailure(t, "err=<nil>", func(t *testing.T) {
+		scenario, _ := newSoldOutFloor(t)
+		scenario.expectRefusedSettlement(makeFile(
+			makeUnansweredCall(makeHallRaise(scenario.MakeID(0), 2)),
+			makeUnansweredCall(makeHallRaise(scenario.MakeID(0), 2)),
+			makeUnansweredCall(makeHallRaise(scenario.MakeID(0), 3)),
+			makeLine(makePoolGrant(scenario.MakeID(0), "balcony", 3), nil)), "is ambiguous")
+	})
+}
