@@ -24,12 +24,16 @@ func newDetachedCalls() detachedCalls {
 	return detachedCalls{slots: quota.NewTable[*route](maxDetachedCalls), keys: map[protocol.CompletionKey]bool{}}
 }
 
-// abandonCall responds with code to a call that its shard has not responded to. A confirm or an extension then continues as a
-// detached call, in the same slot and with the same id.
+// abandonCall responds with code to a call that its shard has not responded to, and detaches it.
 func (router *router) abandonCall(current *call, code protocol.Code) {
-	original, detached := *current, &router.detached
+	original := *current
 	router.respond(current, &protocol.Response{Code: code})
-	key := original.request.MakeCompletionKey()
+	router.detachCall(current, &original)
+}
+
+// detachCall continues a confirm or an extension with the same id. It must directly follow the response that has freed current, the slot of original.
+func (router *router) detachCall(current, original *call) {
+	key, detached := original.request.MakeCompletionKey(), &router.detached
 	if original.isDetached || !original.request.Operation.PreventsExpiry() || detached.keys[key] || !detached.slots.HasRoom(original.home) {
 		return
 	}

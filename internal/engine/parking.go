@@ -14,7 +14,9 @@ func (router *router) markParked(id uint64, pool string) {
 		current.reportParked()
 	default:
 		// Not CodeOverloaded, because the leader may still decide the call.
+		original := *current
 		router.respondUnmeasured(current, &protocol.Response{Code: protocol.CodeTimeout})
+		router.detachCall(current, &original)
 	}
 }
 
