@@ -92,7 +92,7 @@ func (calls *callTable) admitCall(current *call) bool {
 		calls.addBlockedCall(owner, current)
 		return false
 	}
-	if current.request.DetachedAge != 0 && !calls.admitDetachedCall(current) {
+	if current.request.DetachedAge != 0 && !calls.admitDetachedCall(current) || !calls.admitAfterWait(current) {
 		return false
 	}
 	if mayActOnFreedID(&current.request) && !calls.admitAfterDeletions(current) {

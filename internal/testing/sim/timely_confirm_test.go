@@ -266,3 +266,21 @@ func TestFullQueueDoesNotEndAWaitingConfirm(t *testing.T) {
 	confirm.crashLeader(5 * time.Second)
 	confirm.expectSuccessAfterHeal()
 }
+
+// The leader's own router has responded to the confirm, and the deletion of the pool ends its wait.
+func TestWaitingConfirmDoesNotCloseAFreedID(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		confirm := newWaitingConfirm(t, seed, true)
+		confirm.RunFor(time.Second)
+		confirm.Heal()
+		for range 200 {
+			confirm.Submit(confirm.router, makeDeletion(true), nil)
+			confirm.RunFor(10 * time.Millisecond)
+		}
+		confirm.RunFor(5 * time.Second)
+		hold := makeHold(confirm.request.ID, 1, time.Minute)
+		hold.Pool = "other"
+		confirm.expectSuccess(confirm.router, protocol.Request{Operation: protocol.OperationCreatePool, Pool: hold.Pool, Quantity: 1, Query: &protocol.Query{}})
+		confirm.expectSuccess(confirm.router, hold)
+	})
+}
