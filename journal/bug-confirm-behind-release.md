@@ -42,7 +42,18 @@ By reading, and then in the simulator, that model found that a later stall of 20
 A full period is now kept for 2 minutes after its end (`TestStallDoesNotMakeAWaitingConfirmLate` failed before). One of under 250 ms is not, since an overloaded leader can have thousands.
 
 With 8,000 waiting confirms in four pools, a graceful change of leader lost 2,298, twice. The routers' copies had filled the leader's slots, and the `overloaded` response to a copy ended its detached call.
-Such a copy now gets no response. The same case then lost none, and `TestFullQueueDoesNotEndAWaitingConfirm` failed before. By reading, a router without a slot for another waiting call still responds without detaching it.
+Such a copy now gets no response. The same case then lost none, and `TestFullQueueDoesNotEndAWaitingConfirm` failed before.
+
+**Second review.** A third model ran those three repairs on seven real nodes with channel tokens, through a graceful change of leader, pauses of 0.15 to 0.4 s, deletions of other pools, and disks that refused new grants.
+Every timely confirm that waited succeeded. Holds with no confirm, another channel's, or one that was 2 s late expired. One that was 0.3 s late succeeded at a new leader, as the grace period allows. It found two bugs of the first fix:
+
+- A router without a slot for another waiting call responded without detaching it, as the second model had read. With 1,024 open files and 500 confirms in one pool, a graceful change of leader lost 270, twice.
+  The router now detaches it, and the case lost none. That costs the leader a slot for each copy, for 3 s. `TestConfirmWithoutParkedSlotIsDetached` failed before.
+- If the pool's deletion ended the wait, a call that the leader's own node had received closed the freed id, long after its `503`. The id's next grant got `409 cancelled`: 3 and 7 of 13. Only forwarded calls can be stale.
+  A confirm or extension that has waited 4 s now acts only on a hold, and the case closed none. `TestWaitingConfirmDoesNotCloseAFreedID` failed before. By reading, a router without a slot responds earlier, so its call can still close the id within those 4 s.
+
+With 14,000 releases in one pool, about a quarter of their confirms got `503 overloaded`, were not repeated, and expired.
+By reading, a call waits before its token's scope is checked, so any seller can fill the 1,024 slots behind an id that it knows, with extensions of distinct ids.
 
 **Still open.** The Go client and the proxy send a confirm to the leader, so one process has both copies. Its crash after `expires_at` lost all 36 of theirs, and a pause of 3 s often did
 (`TestKnownBugConfirmBehindAReleaseIsLostWithItsNode`). A fix would replicate the waiting call, which is a new row, and was not attempted.
