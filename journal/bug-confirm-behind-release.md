@@ -45,7 +45,7 @@ With 8,000 waiting confirms in four pools, a graceful change of leader lost 2,29
 Such a copy now gets no response. The same case then lost none, and `TestFullQueueDoesNotEndAWaitingConfirm` failed before.
 
 **Second review.** A third model ran those three repairs on seven real nodes with channel tokens, through a graceful change of leader, pauses of 0.15 to 0.4 s, deletions of other pools, and disks that refused new grants.
-Every timely confirm that waited succeeded. Holds with no confirm, another channel's, or one that was 2 s late expired. One that was 0.3 s late succeeded at a new leader, as the grace period allows. It found two bugs of the first fix:
+Every timely confirm that waited succeeded, unless its own pool was being deleted. Holds with no confirm, another channel's, or one that was 2 s late expired. One that was 0.3 s late succeeded at a new leader, as the grace period allows. It found two bugs of the first fix:
 
 - A router without a slot for another waiting call responded without detaching it, as the second model had read. With 1,024 open files and 500 confirms in one pool, a graceful change of leader lost 270, twice.
   The router now detaches it, and the case lost none. That costs the leader a slot for each copy, for 3 s. `TestConfirmWithoutParkedSlotIsDetached` failed before.
