@@ -17,3 +17,6 @@ and so made the loss permanent. Every forwarded frame therefore goes to one rela
 **Result.** On 16 real nodes with a round trip of 150 ms, 5 of 287 calls got `503` before. Afterwards none of 589 did, nor any of 303 with the fix on only the link's two ends and `121a5fa5` elsewhere.
 
 **Tests.** `TestGatewayRelaysAroundAFailedLink`, `TestGatewayRelaysAroundAOneWayStall` and `TestForwardedFrameIsRelayedOnce` fail without the fix.
+
+**Review.** A second model ran 10 real nodes with TLS, also mixed with `121a5fa5`, at about 2,000 grants a second from the other site. With one and three links dropped by a firewall, a paused node and a killed one, no call failed and the audit was exact.
+The site sent at most 19% more bytes per call.

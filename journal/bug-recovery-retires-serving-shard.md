@@ -11,3 +11,13 @@
 **Test.** `TestRecoveryRetiresNoShardWhoseLeaderPausesAfterTheSurvey`.
 
 A second model reviewed the fix by reading it, and saw its test fail without the fix.
+
+## A node that waits for its first contact
+
+**Found by** a model that reviewed [the wait for slow links](bug-slow-link-refused-while-connecting.md), on real processes. That change caused it, and no release has it.
+
+**Cause.** A node that had never reached the shard's site refused the first attempt only after 3 s. That counted as a response, so no second node was asked.
+
+**Fix.** The command always makes three rounds. Up to 9 s, instead of 3 s, pass before it retires a shard that only such nodes are asked about.
+
+**Test.** `TestRecoveryRetiresNoShardThatOneStartedNodeCannotReach`.

@@ -20,3 +20,9 @@ A node that starts during a cut refuses its first calls after up to 3 s instead 
 
 **Tests.** `TestCallOutlastsTheReconnectionOfASlowLink`, `TestOnlySlowLinksDelayRefusalsDuringACut` and `TestOnlyTheFirstContactWaitsForASiteOfUnknownDistance` fail without the fix.
 `TestFirstCallsOfARestartedNodeSucceedOnSlowLinks` was an expected failure. `TestSlowLinkHealsWithinTheReconnectTime` replaces an expected failure that required the impossible heal of the transport, and checks the time that the router assumes.
+
+**Review.** A second model found on real processes that the wait made `cluster recover` [retire a shard that served](bug-recovery-retires-serving-shard.md#a-node-that-waits-for-its-first-contact), and fixed that.
+After restarts during a cut, with up to 16,000 calls a second for the cut-off site, every local grant succeeded, at a node and through the proxy. A first audit or export then takes 3 s instead of 1 s.
+With TLS, all first calls succeeded up to 500 ms, and 4 of 6 at 750 ms. No call sent over 1.7 s after a heal was refused. By reading only: an open or close that has waited 2 s for such a site tries no further one, and gets `503`.
+
+The new transport test allows 3.5 s at 750 ms, where the old one required 2.75 s, which is less than four round trips. With the engine's tests it still requires that a call sent 2 s after a heal is not refused, but no test joins the two layers.

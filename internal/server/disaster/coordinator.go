@@ -58,8 +58,6 @@ type task struct {
 	// handleReport, unless it is nil, may set request to the next step.
 	handleReport func(current *task, report *protocol.RecoveryReport) error
 	failureCount int
-	// isUnanswered is set if the node of the last attempt has not responded at all.
-	isUnanswered bool
 }
 
 func (current *task) isForNode() bool { return current.request.Step < protocol.RecoveryStepDescribe }
@@ -114,7 +112,7 @@ func (c *Coordinator) executeSteps(tasks []*task) ([]*protocol.RecoveryReport, e
 	sentAt := c.Environment.GetTime()
 	responses, err := c.Environment.Execute(calls)
 	for index, response := range responses {
-		if tasks[index].isUnanswered = response.Code == 0; response.Code == protocol.CodeOK && response.Report != nil {
+		if response.Code == protocol.CodeOK && response.Report != nil {
 			if version := response.Report.MapVersion; version > c.Cluster.GetMapVersion() {
 				err = fmt.Errorf("the configuration lacks the shards of map_version=%d; use the newest one", version)
 			}

@@ -14,8 +14,9 @@ import (
 // stoppedShardTimeout outlasts an election, so that a shard which serves is not retired.
 const stoppedShardTimeout = 3 * time.Second
 
-// minRoundsAfterNoResponse lets other nodes be asked about a shard, although one silent node can take all of stoppedShardTimeout.
-const minRoundsAfterNoResponse = 3
+// minQueryRoundCount lets other nodes be asked about a shard, although one node can take all of stoppedShardTimeout: it may be
+// silent, or wait for timing.FirstContactTimeout.
+const minQueryRoundCount = 3
 
 // nodeStartTimeout lets nodes that were started just before the command respond, although the runbook's first run has a timeout of 1 s.
 const nodeStartTimeout = 10 * time.Second
@@ -214,8 +215,8 @@ func (c *Coordinator) awaitHolderRecords(shards []topology.ShardID) (err error) 
 // listStoppedShards returns those of shards that do not respond within timeout. Meanwhile it asks founders to create theirs.
 func (c *Coordinator) listStoppedShards(shards []topology.ShardID, timeout time.Duration, founders []topology.NodeID) (stopped []topology.ShardID, err error) {
 	tasks := makeTasks(shards, protocol.RecoveryStepDescribe, nil)
-	startedAt, needsRound := c.Environment.GetTime(), false
-	for roundCount := 1; len(tasks) > 0 && (needsRound || c.Environment.GetTime()-startedAt < timeout); roundCount++ {
+	startedAt := c.Environment.GetTime()
+	for roundCount := 1; len(tasks) > 0 && (roundCount <= minQueryRoundCount || c.Environment.GetTime()-startedAt < timeout); roundCount++ {
 		if _, err := c.executeAtNodes(founders, protocol.RecoveryStepCreateShards); err != nil {
 			return nil, err
 		}
@@ -228,7 +229,6 @@ func (c *Coordinator) listStoppedShards(shards []topology.ShardID, timeout time.
 				tasks = slices.Delete(tasks, index, index+1)
 			}
 		}
-		needsRound = roundCount < minRoundsAfterNoResponse && slices.ContainsFunc(tasks, func(current *task) bool { return current.isUnanswered })
 		c.Environment.Sleep(retryInterval)
 	}
 	for _, current := range tasks {

@@ -63,3 +63,19 @@ func TestRecoveryRetiresNoShardWhoseLeaderPausesAfterTheSurvey(t *testing.T) {
 	recoveryCount := scenario.cluster.CountRecoveries()
 	scenario.require(err == nil && recoveryCount == 0, "recoveryCount=%d err=%v, although every shard serves", recoveryCount, err)
 }
+
+// The shard's preferred leader is stopped, so the command first asks node 0, which has never reached the shard's site.
+func TestRecoveryRetiresNoShardThatOneStartedNodeCannotReach(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 4}}, 90)
+	scenario.RunFor(witnessDelay)
+	scenario.Kill(0)
+	scenario.Kill(scenario.ListSiteNodes(1)[3])
+	scenario.Partition(scenario.ListSiteNodes(0)[:1])
+	scenario.RunFor(2 * time.Second)
+	scenario.Start(0)
+	scenario.RunFor(time.Second)
+	_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(1)[3:]})
+	recoveryCount := scenario.cluster.CountRecoveries()
+	scenario.require(err == nil && recoveryCount == 0, "recoveryCount=%d err=%v, although the shard serves", recoveryCount, err)
+}
