@@ -17,5 +17,7 @@ Applying those instead would be a guess too, which can expire a live hold. Of eq
 **Review.** A second model lost a site with the origins of eleven pools, on real processes. Raises whose units were really sold still settled with the true limit: alone, retried, two together, on a parent,
 and beside live, overdue or too few holds. That also held with `--assume-sold`, and after the command was killed six times and repeated. A parent's raise that a child's expired hold explained was named.
 
-**Still open.** That model found that each applied raise is compared only with smaller ones. Of unanswered raises by 5, 5 and 7, only the last had taken effect, and 7 units were sold. The settlement applied
-the first two, and 3 units too many were sold, as with `121a5fa5`. No fix was attempted, because no review of a further rule was possible any more (`TestKnownBugSettlementPrefersTwoUnansweredRaisesToOneBelowTheirSum`).
+**Several raises.** That model found that each applied raise was compared only with smaller ones. Of unanswered raises by 5, 5 and 7, only the last had taken effect, and 7 units were sold. The settlement applied
+the first two, and 3 units too many were sold, as with `121a5fa5`. The comparison now includes every other raise below the applied total, except an equal one.
+A set with a smaller total has only such raises, and omits an applied one for which it has no equal, so none escapes. The exact test is a subset sum, and was not built: this one can refuse a file whose smallest total was applied.
+`TestSettlementPrefersNoUnansweredRaisesToOthersBelowTheirSum` failed before.

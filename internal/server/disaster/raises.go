@@ -92,7 +92,7 @@ func (planned *plannedImport) canCoverDeficit() bool {
 }
 
 // checkSpentRaises fails if a deficit does not prove the raise that selectSpentRaises has added to imports, because
-// returnedUnits, expired holds or smaller raises of optional can cover it. The raise would put units on sale that may not exist.
+// returnedUnits, expired holds or raises of optional with a smaller total can cover it. The raise would put units on sale that may not exist.
 func (s *settlement) checkSpentRaises(imports, optional []*plannedImport, returnedUnits map[string]int64) error {
 	expiringUnits, isPlanned := map[string]int64{}, map[*plannedImport]bool{}
 	for _, planned := range imports {
@@ -104,10 +104,12 @@ func (s *settlement) checkSpentRaises(imports, optional []*plannedImport, return
 			}
 		}
 	}
-	unselected := map[string][]int64{}
+	unselected, selectedUnits := map[string][]int64{}, map[string]int64{}
 	for _, mint := range optional {
 		if request := &mint.Calls[0].Request; mint.canCoverDeficit() && !isPlanned[mint] {
 			unselected[request.Pool] = append(unselected[request.Pool], request.Quantity)
+		} else if mint.canCoverDeficit() {
+			selectedUnits[request.Pool] += request.Quantity
 		}
 	}
 	var errs []error
@@ -118,7 +120,7 @@ func (s *settlement) checkSpentRaises(imports, optional []*plannedImport, return
 		raise := &mint.Calls[0].Request
 		surplus := s.getPool(raise.Pool).getSurplus() - raise.Quantity + returnedUnits[raise.Pool] + expiringUnits[raise.Pool]
 		for _, quantity := range unselected[raise.Pool] {
-			if quantity < raise.Quantity && surplus < 0 {
+			if quantity < selectedUnits[raise.Pool] && quantity != raise.Quantity && surplus < 0 { // An equal raise would leave the total as it is.
 				surplus += quantity
 			}
 		}

@@ -149,13 +149,22 @@ func TestKnownBugSettlementMissesTwoOfThreeUnansweredExchanges(t *testing.T) {
 }
 
 // Only the raise by 3 may have taken effect, so the first two would put a unit on sale that does not exist.
-func TestKnownBugSettlementPrefersTwoUnansweredRaisesToOneBelowTheirSum(t *testing.T) {
-	knownbug.ExpectFailure(t, "err=<nil>", func(t *testing.T) {
-		scenario, _ := newSoldOutFloor(t)
-		scenario.expectRefusedSettlement(makeFile(
-			makeUnansweredCall(makeHallRaise(scenario.MakeID(0), 2)),
-			makeUnansweredCall(makeHallRaise(scenario.MakeID(0), 2)),
-			makeUnansweredCall(makeHallRaise(scenario.MakeID(0), 3)),
-			makeLine(makePoolGrant(scenario.MakeID(0), "balcony", 3), nil)), "is ambiguous")
-	})
+func TestSettlementPrefersNoUnansweredRaisesToOthersBelowTheirSum(t *testing.T) {
+	for _, test := range []struct {
+		deltas      []int64
+		isAmbiguous bool
+	}{{[]int64{2, 2, 3}, true}, {[]int64{2, 2, 2}, false}, {[]int64{2, 2, 4}, false}} {
+		t.Run(fmt.Sprint(test.deltas), func(t *testing.T) {
+			scenario, _ := newSoldOutFloor(t)
+			var calls []disaster.RecordedCall
+			for _, delta := range test.deltas {
+				calls = append(calls, makeUnansweredCall(makeHallRaise(scenario.MakeID(0), delta)))
+			}
+			if file := makeFile(append(calls, makeLine(makePoolGrant(scenario.MakeID(0), "balcony", 3), nil))...); test.isAmbiguous {
+				scenario.expectRefusedSettlement(file, "is ambiguous")
+			} else {
+				scenario.settle(file)
+			}
+		})
+	}
 }
