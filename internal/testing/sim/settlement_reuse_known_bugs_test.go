@@ -28,6 +28,34 @@ func TestKnownBugUnansweredCallOfAnUnprovenUseGoesToTheNextOrder(t *testing.T) {
 	}
 }
 
+// The file has one line per write, so the deleted order's line is that of its retry. See journal/bug-settlement-applied-call-of-unproven-use.md.
+func TestKnownBugCancelBeforeTheRetryOfADeletedOrderGoesToTheNextOrder(t *testing.T) {
+	knownbug.ExpectFailure(t, "and remaining=3", func(t *testing.T) {
+		scenario, _, restoreDisks := newFridayOrder(t, 1)
+		id := scenario.MakeID(0)
+		retry := makeUnansweredCall(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
+		cancel := makeLine(scenario.recordWrite(0, protocol.Request{Operation: protocol.OperationCancel, ID: id}).Request, nil)
+		deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
+		scenario.rollBackSite(restoreDisks)
+		scenario.settle(makeFile(cancel, retry, deletion, order))
+		scenario.expectOrder(id, protocol.StateConfirmed, 3)
+	})
+}
+
+// The lines of the deletion and the order are those of their retries. See journal/bug-settlement-applied-call-of-unproven-use.md.
+func TestKnownBugUnansweredReleaseBeforeTheRetryOfADeletionIsIgnored(t *testing.T) {
+	knownbug.ExpectFailure(t, "and remaining=2", func(t *testing.T) {
+		scenario, _, restoreDisks := newFridayOrder(t, 1)
+		id := scenario.MakeID(0)
+		erased := makeUnansweredCall(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
+		deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
+		release := makeUnansweredCall(scenario.recordWrite(0, makeRelease(id, "refund", 1)).Request)
+		scenario.rollBackSite(restoreDisks)
+		scenario.settle(makeFile(erased, release, deletion, order))
+		scenario.expectOrder(id, protocol.StateConfirmed, 2)
+	})
+}
+
 // The file has one line per write, so the order's line is that of its retry. The first line had no effect.
 func TestUnansweredReleaseAfterADeletionGoesToTheNextOrder(t *testing.T) {
 	scenario, _, restoreDisks := newFridayOrder(t, 1)
