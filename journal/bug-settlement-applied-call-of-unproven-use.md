@@ -23,10 +23,23 @@ That fixes the first form: `TestUnansweredGrantWithoutEffectHidesNoEarlierUse`. 
 A rule ignored each unanswered call that followed a decision whose pools were all deleted, and preceded every line of the last grant. It was reverted.
 With one line per write, the last grant's line can be that of its retry, so the rule also dropped that order's calls, even after the deletion's success.
 Of 300 random orders of that form on real processes, it gave 107 a wrong state, and refused 27, that the previous build settled rightly: `TestUnansweredReleaseAfterADeletionGoesToTheNextOrder`.
-None of them lost units. The same rule for only the calls before the deletion's line is in force: `TestUnansweredCallOfAnUnprovenUseSparesTheNextOrder`. It changed none of the 300, and has had no second review.
+None of them lost units. The same rule for only the calls before the deletion's line is in force: `TestUnansweredCallOfAnUnprovenUseSparesTheNextOrder`. It changed none of the 300.
 
-Cost: if the file omits an attempt of the last grant from before that deletion, such a call can have been that order's. It then takes effect only when the application repeats it.
+Cost: if the file omits an attempt of the last grant from before that deletion, such a call can have been that order's. A release, cancel or removal then takes effect only when the application repeats it.
+After a confirm, the hold does not get its TTL again, so the repeat can get `409 expired`. An addition that a later response shows makes `settle` refuse the file. `121a5fa5` settles the confirm rightly.
+
+## Review
+
+A third model compared that rule with the previous build on real processes. Of 2,300 new orders from the earlier fuzzers, it made 2 right and changed no other.
+It added 1,200 orders around a deletion, often with a retried deletion. With a line for each attempt, 39 of 600 became right, and none wrong.
+Without the last grant's unanswered attempts, 34 of 600 became right, 45 wrong and 7 refused: `TestKnownBugUnansweredReleaseBeforeTheRetryOfADeletionIsIgnored`.
+In all, 83 orders no longer lacked units, and none newly did. Their holds lasted an hour; a separate case showed the expiry.
+The rule stays, because it ignores only calls without a response, whereas the bug took units from an acknowledged order.
 
 ## Still open
 
 No such rule covers a call that follows an ineffective attempt of the last grant. The file is the same as if that attempt had taken effect, so a settlement could only refuse both: `TestKnownBugUnansweredCallOfAnUnprovenUseGoesToTheNextOrder`.
+
+Nor does it cover a call that precedes every line of the deleted order's grant, which that review found. The file has only the unanswered retry of that grant, and the call's line shows no pool.
+The call goes to the next order even if it was acknowledged: `TestKnownBugCancelBeforeTheRetryOfADeletedOrderGoesToTheNextOrder`. On real processes, the previous build does the same, and `121a5fa5` is right.
+With a line for the grant's first attempt, the result is right. No fix was tried.
