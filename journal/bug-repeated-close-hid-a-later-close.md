@@ -30,4 +30,4 @@ ends so in 50 of 11,034 that were right before, and in 83 that were refused. The
 On real processes, 3 of 480 pools did, which the earlier rules had opened. A shard could report whether a settlement separates its recoveries, which was not tried.
 
 A third model compared that fix with the previous build on real processes, in four total losses of 120 pools each. The two with an earlier recovery and an unknown `KNOWN UNTIL` had 12 pools that became right.
-One had been closed only by chance, since its last close was lost and had no response. No settlement applies such a call. The other states were equal, and one pool showed the open bug.
+One other pool is now open, and had been closed only by chance: its last close was lost and had no response. No settlement applies such a call. The other states were equal, and one pool showed the open bug.
