@@ -21,3 +21,9 @@ and beside live, overdue or too few holds. That also held with `--assume-sold`, 
 the first two, and 3 units too many were sold, as with `121a5fa5`. The comparison now includes every other raise below the applied total, except an equal one.
 A set with a smaller total has only such raises, and omits an applied one for which it has no equal, so none escapes. The exact test is a subset sum, and was not built: this one can refuse a file whose smallest total was applied.
 `TestSettlementPrefersNoUnansweredRaisesToOthersBelowTheirSum` failed before.
+
+**Review of that comparison.** A third model copied the rule into a script, and compared it with the exact subset sum: up to four raises by 1 to 7, or five by 1 to 4, in each order, with each deficit,
+and with 0, 1 or 3 units that can have expired. Of 167,256 files, the earlier rule settled 2,187 with a larger limit than some possible history, and this one none.
+Files that are refused although their smallest total was selected rose from 3,550 to 10,790. Each has three or more raises, such as 2, 5 and 3 for 6 sold units.
+With up to four raises and no holds, at most three rounds of the requested edits settled each history, never above its true limit. A raise that no sale needs can still be omitted.
+On real processes, 16 pools settled with their true limits, also with `--assume-sold`: four of them after one or two rounds of edits. Without the change, two had a limit of 20 instead of 17.
