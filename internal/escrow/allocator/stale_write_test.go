@@ -54,7 +54,7 @@ func TestWriteFromBeforeARecoveryIsStale(t *testing.T) {
 
 // A round trip between sites can take 1.4 s, and a node that has stalled refuses stale writes for 1 s.
 func TestHoldAwaitsTheRepeatOfATimelyStaleConfirm(t *testing.T) {
-	const ttlMillis, repeatDelayMillis, maxWaitMillis = 1000, 1400, 1500
+	const ttlMillis, lateCopyDelayMillis, repeatDelayMillis, maxWaitMillis = 1000, 375, 1400, 1500
 	shard := newSingleShard(t)
 	runForMillis := func(durationMillis int) {
 		for range durationMillis {
@@ -75,7 +75,9 @@ func TestHoldAwaitsTheRepeatOfATimelyStaleConfirm(t *testing.T) {
 	for index := range maxStaleWrites { // The entries of other ids must not displace the wait.
 		shard.allocator.calls.putStaleWrite(strconv.Itoa(index), staleWrite{})
 	}
-	runForMillis(repeatDelayMillis)
+	runForMillis(lateCopyDelayMillis)
+	shard.renewStaleCall(protocol.Request{Operation: protocol.OperationConfirm, ID: "abandoned", NextDeletionTick: 1})
+	runForMillis(repeatDelayMillis - lateCopyDelayMillis)
 	shard.expectCode(protocol.CodeOK, repeats["repeated"])
 	shard.renewStaleCall(protocol.Request{Operation: protocol.OperationConfirm, ID: "abandoned", NextDeletionTick: 1})
 	runForMillis(maxWaitMillis - repeatDelayMillis + 10)
@@ -108,6 +110,20 @@ func TestKnownBugLateRepeatOfATimelyStaleConfirmExpires(t *testing.T) {
 		repeat := shard.renewStaleCall(protocol.Request{Operation: protocol.OperationConfirm, ID: "order", NextDeletionTick: 1})
 		shard.runIterations(2000)
 		shard.expectCode(protocol.CodeOK, repeat)
+	})
+}
+
+// See journal/bug-delayed-copy-cancels-reused-id.md.
+func TestKnownBugHoldExpiresLateAfterTheRepeatOfAStaleExtension(t *testing.T) {
+	knownbug.ExpectFailure(t, fmt.Sprintf("got code=%d,", protocol.CodeOK), func(t *testing.T) {
+		shard := newSingleShard(t)
+		shard.createPools(10, testPool)
+		shard.deleteUnusedPool()
+		shard.expectCode(protocol.CodeOK, makeCart("order", 100, testPool))
+		shard.expectCode(protocol.CodeOK, shard.renewStaleCall(protocol.Request{Operation: protocol.OperationExtend, ID: "order", TTLMillis: 200, NextDeletionTick: 1}))
+		shard.now.WallMillis += 1000
+		shard.runIterations(1000)
+		shard.expectCode(protocol.CodeExpired, protocol.Request{Operation: protocol.OperationConfirm, ID: "order"})
 	})
 }
 
