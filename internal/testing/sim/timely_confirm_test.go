@@ -284,3 +284,29 @@ func TestWaitingConfirmDoesNotCloseAFreedID(t *testing.T) {
 		confirm.expectSuccess(confirm.router, hold)
 	})
 }
+
+// The deletion refuses a release whose caller has had a retryable response, and the saved refusal closes the id.
+func TestKnownBugWaitingReleaseClosesAFreedID(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "-> cancelled", func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{7}}, 4)
+		origin := scenario.GetCluster().GetOrigin(showPool)
+		home, router := topology.MakeShardID(0, (origin.GetIndex()+3)%7), topology.MakeNodeID(0, (origin.GetIndex()+2)%7)
+		hold := makeHold(scenario.MakeHomedID(home), 4, time.Minute)
+		scenario.expectSuccess(router, hold)
+		scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeHomedID(home), 1))
+		scenario.RunFor(3 * time.Second)
+		scenario.stopShard(origin)
+		attempt := scenario.submitOnce(router, protocol.Request{Operation: protocol.OperationRelease, ID: hold.ID, ReleaseID: "refund", Quantity: 1})
+		scenario.require(attempt.Response.Code.IsRetryable(), "%v, expected a retryable response", attempt)
+		scenario.Heal()
+		for range 200 {
+			scenario.Submit(router, makeDeletion(true), nil)
+			scenario.RunFor(10 * time.Millisecond)
+		}
+		scenario.RunFor(5 * time.Second)
+		hold.Pool, hold.Quantity = "other", 1
+		scenario.expectSuccess(router, protocol.Request{Operation: protocol.OperationCreatePool, Pool: hold.Pool, Quantity: 1, Query: &protocol.Query{}})
+		scenario.expectSuccess(router, hold)
+	})
+}
