@@ -55,5 +55,10 @@ Every timely confirm that waited succeeded, unless its own pool was being delete
 With 14,000 releases in one pool, about a quarter of their confirms got `503 overloaded`, were not repeated, and expired.
 By reading, a call waits before its token's scope is checked, so any seller can fill the 1,024 slots behind an id that it knows, with extensions of distinct ids.
 
+**Third review.** A fourth model ran those two repairs on seven real nodes, and found no bug in them. Each test fails without its repair.
+With 1,024 open files, it sent 600 confirms and 200 extensions, half to the leader's node and half to another, and repeated a third. 340 found no slot. Every call got a response, no node crashed, and all 800 holds could be confirmed:
+without a further fault, through a graceful change of leader, and twice with two nodes on `121a5fa5` (a leader of the new version, which did not change). It checked the release of the slots only by reading and by the unit test.
+The case of the deletion still closed some ids, also without a confirm: [the release itself does that](bug-waiting-release-closes-freed-id.md).
+
 **Still open.** The Go client and the proxy send a confirm to the leader, so one process has both copies. Its crash after `expires_at` lost all 36 of theirs, and a pause of 3 s often did
 (`TestKnownBugConfirmBehindAReleaseIsLostWithItsNode`). A fix would replicate the waiting call, which is a new row, and was not attempted.
