@@ -40,6 +40,8 @@ The rule stays, because it ignores only calls without a response, whereas the bu
 
 No such rule covers a call that follows an ineffective attempt of the last grant. The file is the same as if that attempt had taken effect, so a settlement could only refuse both: `TestKnownBugUnansweredCallOfAnUnprovenUseGoesToTheNextOrder`.
 
-Nor does it cover a call that precedes every line of the deleted order's grant, which that review found. The file has only the unanswered retry of that grant, and the call's line shows no pool.
-The call goes to the next order even if it was acknowledged: `TestKnownBugCancelBeforeTheRetryOfADeletedOrderGoesToTheNextOrder`. On real processes, the previous build does the same, and `121a5fa5` is right.
-With a line for the grant's first attempt, the result is right. No fix was tried.
+It did not cover a call that precedes every line of the deleted order's grant, which that review found. The file has only the unanswered retry of that grant, and the call's line shows no pool.
+The call went to the next order even if it was acknowledged, on real processes too. `121a5fa5` is right.
+Such a call can be either order's, so an acknowledged one is now named as ambiguous, and an unanswered one is ignored: `TestCancelBeforeTheRetryOfADeletedOrderSparesTheNextOrder`, which failed before.
+Two wider versions refused true files of `TestSettlementReproducesRandomOrdersWithRetries`, the second in 5 of 1,500 seeds. Exempting an order that the shard has inherited left none.
+Cost: a file that `121a5fa5` settles is refused until it has the grant's first attempt.

@@ -239,6 +239,8 @@ func (trace *useTrace) assignEarlyCall(use *idUse, index int, call *RecordedCall
 	switch {
 	case call.IsUncertain() && trace.followsErasedAttempt(index):
 		return false, false
+	case (call.IsUncertain() || call.IsSuccess()) && !use.isRecorded && trace.precedesErasedAttempt(index): // A lost call follows an inherited grant.
+		return false, true
 	case trace.deletions[trace.home] == nil:
 		return true, false
 	case index < len(trace.probe.IsSaved) && trace.probe.IsSaved[index]:
@@ -253,6 +255,14 @@ func (trace *useTrace) assignEarlyCall(use *idUse, index int, call *RecordedCall
 func (trace *useTrace) followsErasedAttempt(index int) bool {
 	return slices.ContainsFunc(trace.uses, func(use *idUse) bool {
 		return use.attemptIndex < index && !trace.hasLivePool(use.listLifetimePools()) && !trace.mayHaveEnded(use, trace.calls[index].LineNumber)
+	})
+}
+
+// precedesErasedAttempt reports whether the call at index precedes every decision, and the deletion of the last pool of one.
+// That decision's line can be a retry.
+func (trace *useTrace) precedesErasedAttempt(index int) bool {
+	return !slices.ContainsFunc(trace.uses, func(use *idUse) bool { return use.attemptIndex < index }) && slices.ContainsFunc(trace.uses, func(use *idUse) bool {
+		return !trace.hasLivePool(use.listLifetimePools()) && !trace.mayHaveEnded(use, trace.calls[index].LineNumber)
 	})
 }
 

@@ -29,17 +29,16 @@ func TestKnownBugUnansweredCallOfAnUnprovenUseGoesToTheNextOrder(t *testing.T) {
 }
 
 // The file has one line per write, so the deleted order's line is that of its retry. See journal/bug-settlement-applied-call-of-unproven-use.md.
-func TestKnownBugCancelBeforeTheRetryOfADeletedOrderGoesToTheNextOrder(t *testing.T) {
-	knownbug.ExpectFailure(t, "and remaining=3", func(t *testing.T) {
-		scenario, _, restoreDisks := newFridayOrder(t, 1)
-		id := scenario.MakeID(0)
-		retry := makeUnansweredCall(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
-		cancel := makeLine(scenario.recordWrite(0, protocol.Request{Operation: protocol.OperationCancel, ID: id}).Request, nil)
-		deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
-		scenario.rollBackSite(restoreDisks)
-		scenario.settle(makeFile(cancel, retry, deletion, order))
-		scenario.expectOrder(id, protocol.StateConfirmed, 3)
-	})
+func TestCancelBeforeTheRetryOfADeletedOrderSparesTheNextOrder(t *testing.T) {
+	scenario, _, restoreDisks := newFridayOrder(t, 1)
+	id := scenario.MakeID(0)
+	retry := makeUnansweredCall(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
+	cancel := makeLine(scenario.recordWrite(0, protocol.Request{Operation: protocol.OperationCancel, ID: id}).Request, nil)
+	deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
+	scenario.rollBackSite(restoreDisks)
+	scenario.expectRefusedSettlement(makeFile(cancel, retry, deletion, order), "line=1 ")
+	scenario.settle(makeFile(makeUnansweredCall(cancel.Request), retry, deletion, order))
+	scenario.expectOrder(id, protocol.StateConfirmed, 3)
 }
 
 // The lines of the deletion and the order are those of their retries. See journal/bug-settlement-applied-call-of-unproven-use.md.
