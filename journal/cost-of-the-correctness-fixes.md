@@ -39,6 +39,19 @@ A third comparison:
 The median p99 is inside the release's range. The p50 is 4% higher and the CPU time 3%, in every pair to some degree.
 A slowest grant of 200 to 280 ms, always beside as slow a release of a sold-out pool, also occurred in 3 of 5 runs of `e5ea840c` and in 2 of 5 more of `6e419b1e`. Its cause was not looked for.
 
+The last comparison:
+
+| Measure | `121a5fa5` | `9da88f4b` |
+| --- | --- | --- |
+| Ordinary p50, ms | 2.53, 2.40, 2.59 | 2.51, 2.56, 2.61 |
+| Ordinary p99, ms | 5.12, 5.31, 5.44 | 5.63, 5.05, 5.31 |
+| Worst second's p99, ms | 6.17, 10.1, 10.4 | 10.6, 6.33, 7.17 |
+| Slowest grant, ms | 229, 15.7, 16.3 | 54.8, 24.8, 241 |
+| Slowest release of a sold-out pool, ms | 260, 49.4, 52.7 | 84.0, 594, 272 |
+| CPU per response, µs | 647, 630, 649 | 662, 670, 664 |
+
+The median p99 is the same, and the CPU time 3% higher. The slow grant occurred on the release too, so the fixes have not introduced it. These runs are too few to say whether it has become more frequent.
+
 ## Availability
 
 - After two reboots, a shard waits for every undrained witness and spare. One dead node in another site then stops it until that is started, replaced or drained, or an operator vouches. The release resumed, and could sell units twice.
@@ -53,6 +66,10 @@ A slowest grant of 200 to 280 ms, always beside as slow a release of a sold-out 
 - A site that is low on disk space refuses new pools in every site.
 - During a cut, the `503` of a request that exceeds the reachable units takes about 0.9 s instead of 0.4 s while transfers flow.
 - `--assume-sold` finalizes a pending upgrade.
+- After a deletion or a recovery, a node's first writes to each shard take one more round trip, and a hold can wait 1.5 s for such a confirm.
+- A node that starts during a cut refuses calls for the other sites after 3 s instead of 1 s, and `recover` can take 9 s instead of 3 s to find that a shard has stopped.
+- A settlement refuses more files as ambiguous, among them a few true ones that the release settled by guessing rightly. Each refusal names its lines.
+- A recovered shard frees no deleted pool's space until it is settled.
 
 ## Formats
 
