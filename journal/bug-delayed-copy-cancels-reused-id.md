@@ -54,6 +54,7 @@ the leader cannot execute the stale call, which may be for the id's earlier gran
 A second model reviewed these two changes on real processes. Timely confirms succeeded with round trips of 1.2 s, and after a router's pause. Confirms that were 0.05 to 1.2 s late got `409 expired`, as did a late one in a grace period.
 Stale confirms from three stalled routers did not renew the wait: the hold expired 1.5 s after the last timely one. By reading, only a call that arrives before the deadline or in a grace period renews it.
 The rewritten `TestHoldAwaitsTheRepeatOfATimelyStaleConfirm` had lost its stale call shortly after the deadline, so it passed if calls up to 0.5 s late renewed the wait. It has that call again.
+Another model checked that edit by reading: it adds one call, and changes no other time or assertion.
 
 **Still open.** The repeat does not end the wait. If a stale extension's repeat leaves the hold less than 1.5 s, the hold expires late: a confirm 1.1 s after `expires_at` got `200`, and `409` without the deletion or on `121a5fa5`.
 The hold keeps its units until then, so nothing is oversold. No fix was tried: the leader cannot tell which stale call a write repeats, and ending the wait could expire a hold whose stale confirm is still to be repeated.

@@ -21,3 +21,6 @@ A second model reviewed the fix by reading it, and saw its test fail without the
 **Fix.** The command always makes three rounds. Up to 9 s, instead of 3 s, pass before it retires a shard that only such nodes are asked about.
 
 **Test.** `TestRecoveryRetiresNoShardThatOneStartedNodeCannotReach`.
+
+**Review.** Another model repeated the case on real processes: the previous build retired the shard, and this one did not. The runbook's first run, with `--timeout 1s`, left a serving site alone.
+For a wiped site it added the recovery and exited with 4 after 7.4 s, and the second run succeeded. With the other site just restarted, that first run took 7.5 s before the fix, and no longer with it.

@@ -45,3 +45,15 @@ The call went to the next order even if it was acknowledged, on real processes t
 Such a call can be either order's, so an acknowledged one is now named as ambiguous, and an unanswered one is ignored: `TestCancelBeforeTheRetryOfADeletedOrderSparesTheNextOrder`, which failed before.
 Two wider versions refused true files of `TestSettlementReproducesRandomOrdersWithRetries`, the second in 5 of 1,500 seeds. Exempting an order that the shard has inherited left none.
 Cost: a file that `121a5fa5` settles is refused until it has the grant's first attempt.
+
+### Review of that rule
+
+A fourth model compared it with the previous build on real processes. Of 32 orders of its case, 14 lacked units before; now 8 of those are right and 6 refused.
+Of 3,700 new orders from the earlier fuzzers, one that lacked units is refused, and one id that an unanswered release had closed stays unused. No other result changed.
+It added 800 orders that omit the first attempt of a grant, with that grant's retry, another grant of the id and a deletion in any order. 41 no longer lacked units, and none newly did. Their holds lasted an hour.
+But 37 that were right now keep the units of an unanswered release or cancel, and 19 are refused. In each, the id of a live order was also sent for a pool that is deleted.
+In a separate case of that form, an unanswered confirm was ignored, so its repeat got `409 expired`. The previous build and `121a5fa5` settle that case rightly.
+
+The loss remains if the retry follows the deletion and is refused, as with `pool_not_found`, or follows the next order's grant. By reading, the file then has no earlier use to which the call could belong.
+With `pool_not_found`, 7 of 8 orders lacked units, as with the previous build; with `121a5fa5`, all 8. All were right with a line for the first attempt.
+No fix was tried, and no test shows this loss or the ignored confirm.
