@@ -17,7 +17,7 @@ so only the first refusals wait, for up to a renewal and a round trip. A bound t
 
 A second model reviewed the last fix, and found no bug in it by reading, or under random faults on real processes with round trips of 60 and 350 ms.
 
-**A transfer after that report** was still counted nowhere if its push was lost: 3 of 246 further seeds of that test failed, which a model found while it traced [another attempt](bug-parked-report-was-no-reply.md#still-open).
+**A transfer after that report** was still counted nowhere if its push was lost: 3 of 246 further seeds of that test failed, which a model found while it traced [another attempt](bug-parked-report-was-no-reply.md#first-calls-and-the-slowest-links).
 Either one shortage seemed to last through two transfers, or the estimate equalled one of 15 s earlier, so the shortage seemed that old. A broker now accepts no report that it requested before that site last confirmed units from it.
 All 246 seeds then passed. The lost push was not reproduced on real processes, and a transfer between two other sites is covered only by the rule above.
 

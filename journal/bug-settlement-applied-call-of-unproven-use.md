@@ -56,4 +56,4 @@ In a separate case of that form, an unanswered confirm was ignored, so its repea
 
 The loss remains if the retry follows the deletion and is refused, as with `pool_not_found`, or follows the next order's grant. By reading, the file then has no earlier use to which the call could belong.
 With `pool_not_found`, 7 of 8 orders lacked units, as with the previous build; with `121a5fa5`, all 8. All were right with a line for the first attempt.
-No fix was tried, and no test shows this loss or the ignored confirm.
+No fix was tried. `TestKnownBugCancelBeforeARefusedRetryGoesToTheNextOrder` and `TestKnownBugUnansweredConfirmBeforeAConflictingGrantIsIgnored` show the two.

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
@@ -104,5 +105,36 @@ func TestKnownBugSettlementRefusesACallAfterAnIneffectiveDeletion(t *testing.T) 
 		deletion := scenario.recordWrite(0, makeForcedDeletion("friday"))
 		scenario.rollBackSite(restoreDisks)
 		scenario.expectAcceptedSettlement(3, makeUnansweredCall(deletion.Request), makeUnansweredCall(makeGrant(id, 3)), order, confirm, deletion)
+	})
+}
+
+// The file omits the first attempt of the deleted order's grant. See journal/bug-settlement-applied-call-of-unproven-use.md.
+func TestKnownBugCancelBeforeARefusedRetryGoesToTheNextOrder(t *testing.T) {
+	knownbug.ExpectFailure(t, "and remaining=3", func(t *testing.T) {
+		scenario, _, restoreDisks := newFridayOrder(t, 1)
+		id := scenario.MakeID(0)
+		retry := makeLine(makeForcedDeletion("friday"), &protocol.Response{Code: protocol.CodePoolNotFound}) // The command reads that refusal so.
+		retry.RefusedRequest = new(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
+		cancel := makeLine(scenario.recordWrite(0, protocol.Request{Operation: protocol.OperationCancel, ID: id}).Request, nil)
+		deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
+		scenario.rollBackSite(restoreDisks)
+		scenario.settle(makeFile(cancel, deletion, retry, order))
+		scenario.expectOrder(id, protocol.StateConfirmed, 3)
+	})
+}
+
+// The hold's line is that of its retry, and the other grant was a conflict. See journal/bug-settlement-applied-call-of-unproven-use.md.
+func TestKnownBugUnansweredConfirmBeforeAConflictingGrantIsIgnored(t *testing.T) {
+	knownbug.ExpectFailure(t, "-> expired", func(t *testing.T) {
+		const ttl = 2 * time.Second
+		scenario, _, restoreDisks := newFridayOrder(t, 1)
+		id := scenario.MakeID(0)
+		hold := scenario.recordWrite(0, makeHold(id, 3, ttl))
+		confirm := makeUnansweredCall(scenario.recordWrite(0, protocol.Request{Operation: protocol.OperationConfirm, ID: id}).Request)
+		deletion := scenario.recordWrite(0, makeForcedDeletion("friday"))
+		scenario.RunFor(ttl)
+		scenario.rollBackSite(restoreDisks)
+		scenario.settle(makeFile(confirm, makeUnansweredCall(makePoolGrant(id, "friday", 3)), hold, deletion))
+		scenario.expectCode(protocol.CodeOK, 0, confirm.Request)
 	})
 }
