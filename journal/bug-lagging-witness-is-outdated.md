@@ -22,3 +22,7 @@ That would also permit stalls after a directory is set aside, so the oracle is u
 Knowing that the other node is old does not clear this one either, since nodes are restored together.
 
 **Test.** `TestKnownBugIntactWitnessThatLagsBesideARestoredVoterConfirmsNothing` is expected to fail.
+
+**Seen in a sweep.** Seed 44003834 (`base`) of `TestSeeds` on `9da88f4b` was the one failure among 5,000. One node of a site started on an old disk, the other two lost power, and under a second later every node of both sites did.
+The other site's three shards then reported that too many witnesses have no record, and were still stopped after 60 s. A vouch resumed them. The simulator counted the lagging witness as outdated, but not the one with the old disk, so it expected progress.
+That is this stall by its trigger and its status. The oracle was not changed, and the seed still fails.
