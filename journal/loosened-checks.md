@@ -70,3 +70,12 @@ That is 13 and 6 of 64 seeds, so CI notices only a tripling. A sweep of 1,000 pe
 With 0 to 500 ms per write on every disk, a drain needs two or three elections in 6 of 100 seeds, and the shard had no leader for 2.3 to 3.5 s in the four that were traced. With even disks it needs one in all 100.
 The probable cause is that a candidate derives its timeout from its own last two flushes, which say little about the voter's next ones. Taking the last flush instead of the shorter one left 4 of 100, and was dropped.
 A timeout for the worst flush would delay every failover after one stall. [A later fix](bug-drain-on-erratic-disks.md) takes the second longest of eight.
+
+## Figures of the previous release before a settlement
+
+CI failed once in `settlement-during-upgrade`: two lists had a complete status with `limit` 5, where 6 to 12 was expected. Both were sent to `iad-2`, the one surviving node that still ran `121a5fa5`, while other pools showed quarantined units.
+That is the release's [own bug](bug-complete-before-settlement.md), which this build cannot have, since it completes no status beside a frozen shard. It shows only if a pool with a lost write quarantines nothing, so the test had passed by chance.
+The record was deleted with the test's directory, so the lost write was inferred, and not traced.
+
+The checker now skips the figures of a complete status from a destruction until 1 s after its settlement, but only before a finalization. It cannot exempt just that node, because proxies and clients select their own.
+The other disaster scenarios run only this build, and keep the whole check. `TestOnlyAMixedClusterMayHaveWrongFiguresBeforeASettlement` holds each bound.

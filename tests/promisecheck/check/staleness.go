@@ -91,8 +91,12 @@ func (checker *checker) checkStatus(read *call, pool *poolHistory, status record
 	if !status.Complete || pool == nil || read.Operation == record.GetPool && checker.isIdle(read) { // See checkAudits.
 		return
 	}
-	checker.report.Coverage["status/complete/"+read.Driver]++
 	start, end := read.Start.Add(-maxStatusAge), read.End
+	if read.isBeforeFinalization && checker.mayAwaitSettlement(start, end) { // A node of 121a5fa5 calls those figures complete.
+		checker.report.Coverage["status/unsettled_before_finalization"]++
+		return
+	}
+	checker.report.Coverage["status/complete/"+read.Driver]++
 	if pool.deletionEnd < start {
 		checker.addViolation(FreshStatus, "pool=%s was deleted by %v: %v", pool.name, pool.deletionEnd, read)
 	}
