@@ -73,9 +73,10 @@ A timeout for the worst flush would delay every failover after one stall. [A lat
 
 ## Figures of the previous release before a settlement
 
-CI failed once in `settlement-during-upgrade`: two lists had a complete status with `limit` 5, where 6 to 12 was expected. Both were sent to `iad-2`, the one surviving node that still ran `121a5fa5`, while other pools showed quarantined units.
+CI failed once in `settlement-during-upgrade`: two lists had a complete status with `limit` 5, where 6 to 12 was expected. One went directly to `iad-2`, the one surviving node that still ran `121a5fa5`, and one through a proxy, while other pools showed quarantined units.
 That is the release's [own bug](bug-complete-before-settlement.md), which this build cannot have, since it completes no status beside a frozen shard. It shows only if a pool with a lost write quarantines nothing, so the test had passed by chance.
 The record was deleted with the test's directory, so the lost write was inferred, and not traced.
 
-The checker now skips the figures of a complete status from a destruction until 1 s after its settlement, but only before a finalization. It cannot exempt just that node, because proxies and clients select their own.
-The other disaster scenarios run only this build, and keep the whole check. `TestOnlyAMixedClusterMayHaveWrongFiguresBeforeASettlement` holds each bound.
+The checker now skips the figures of a complete status from a destruction until 1 s after its settlement, if its node then ran the previous release, or a proxy or client selected the node.
+The first version exempted every node of a mixed cluster. A second model agreed with the diagnosis, by reading, and asked for this narrower rule.
+The other disaster scenarios keep the whole check. `TestOnlyThePreviousBuildMayHaveWrongFiguresBeforeASettlement` holds each bound.

@@ -54,6 +54,7 @@ func settleDuringUpgrade(run *run) {
 	run.expectProgressFor(saleCycleDuration)
 
 	// The commands and two of the new machines run the next build, on empty disks.
+	killedAt := record.GetTime()
 	run.killNodes(initialVoters...)
 	run.applyToNodes("swap the machine of", run.deployment.SwapMachine, stopped, initialVoters)
 	run.requireSuccess(run.deployment.SetBinary(oldBinary))
@@ -63,8 +64,10 @@ func settleDuringUpgrade(run *run) {
 		_, err := run.cluster.RunConfigCommand(run.ctx, "cluster", "settle", "--calls", callsPath)
 		run.expectError(err, "nodes=fra-0 of a recovered site run another release")
 		run.restartOnBinary(nextBinary, "fra-0")
+		run.recorder.AddEvent(record.PreviousBuild, killedAt, "fra-0")
 	}
 	run.recoverAndSettle("fra", "--site", "fra")
+	run.recorder.AddEvent(record.PreviousBuild, killedAt, "iad-2")
 
 	run.restartOnBinary(oldBinary, "fra-0", "fra-1", "fra-2", "iad-0", "iad-1")
 	run.expectProgress()
