@@ -5,7 +5,7 @@ These results were in docs/testing.md, which describes only the present. The sta
 ## Seeds
 
 At commit `5e9fa35`, 4,997 of the seeds 20,000 to 24,999 pass. One failure was an early expiry, and one [a fault of the oracle](two-stalled-seeds.md); both are fixed.
-Seed 24771 waits for a snapshot. Since a vouch counts no empty disk, about one new seed in 200 misses a time limit in a [known stall](../README.md#stopped-shards).
+Seed 24771 waits for a snapshot. Since a vouch counts no empty disk, about one new seed in 200 misses a time limit in a [known stall](../docs/known-issues.md#stopped-shards).
 
 These long runs are of earlier releases.
 At commit `c26f9df`, 5,000 fault sequences of depth 10 pass on layout `3,3,3`, and so do all 30,085 of depth 3 on layout `4`.

@@ -1,6 +1,6 @@
 # Two seeds without progress
 
-Seeds 22132 and 24771 of `TestSeeds` failed at `5e9fa35`. Both reach stalls in [the known issues](../README.md#stopped-shards).
+Seeds 22132 and 24771 of `TestSeeds` failed at `5e9fa35`. Both reach stalls in [the known issues](../docs/known-issues.md#stopped-shards).
 
 ## 22132: the oracle's backup changed after it was taken
 

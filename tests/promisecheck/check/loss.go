@@ -73,7 +73,7 @@ func (checker *checker) isLosableResponse(call *call) bool {
 	return isLosable && checker.mayShowLostCommit(call)
 }
 
-// isRepeatedBeforeSettlement matches a known issue of the README: after the loss of every site, the repeat of a lost close
+// isRepeatedBeforeSettlement matches an entry of docs/known-issues.md: after the loss of every site, the repeat of a lost close
 // executes again until the settlement has imported the original.
 func (checker *checker) isRepeatedBeforeSettlement(original *call) bool {
 	return checker.events[record.Loss][0].Description == "" && slices.ContainsFunc(checker.calls, func(repeat *call) bool {
