@@ -46,7 +46,7 @@ func (decider *decider) decideNewID(current *call) {
 		return
 	}
 	if current.isIDClosed && request.Operation == protocol.OperationGrant && !decider.areAllPoolsDeleted(request) {
-		record := ledger.Record{Outcome: protocol.OutcomeCancelled}
+		record := ledger.Record{Outcome: protocol.OutcomeCancelled, Version: ledger.FirstVersion}
 		decider.ledger.PutRecord(request.ID, &record)
 		decider.completeDecision(current, &record, false)
 		return
@@ -200,7 +200,7 @@ func (decider *decider) saveSoldOut(current *call, shortPool string) {
 		return
 	}
 	record := ledger.NewRecord(&current.request)
-	record.Outcome, record.ShortPool = protocol.OutcomeSoldOut, shortPool
+	record.Outcome, record.ShortPool, record.Version = protocol.OutcomeSoldOut, shortPool, ledger.FirstVersion
 	decider.ledger.PutRecord(current.request.ID, &record)
 	decider.completeDecision(current, &record, false)
 }

@@ -28,7 +28,7 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 		editor.calls.completeWithCode(current, protocol.CodeUnsafeName)
 	case !found && current.isWriteWithID() && editor.rejectIfSpaceIsLow(current, protocol.SpaceRefusesIDs):
 	case !found && operation == protocol.OperationCancel:
-		record.Outcome = protocol.OutcomeCancelled
+		record.Outcome, record.Version = protocol.OutcomeCancelled, ledger.FirstVersion
 		editor.executeCancel(current, &record)
 	case record.IsAdjustment && operation == protocol.OperationCancel:
 		editor.calls.completeWithCode(current, protocol.CodeIDConflict)

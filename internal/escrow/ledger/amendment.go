@@ -78,6 +78,7 @@ func (plan *Amendment) selectUnits(sign int64) []int64 {
 // Amend allocates the additions, and saves the record and the result. The caller must start the removals in this batch.
 func (ledger *Ledger) Amend(request *protocol.Request, plan *Amendment) (result protocol.Grant) {
 	record := &plan.Record
+	record.Version = record.getNextVersion()
 	amended := *record
 	amended.Items, amended.Remaining = slices.Clone(record.Items), 0
 	for index, units := range plan.itemUnits {

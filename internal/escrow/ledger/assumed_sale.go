@@ -58,12 +58,14 @@ func (ledger *Ledger) ReturnToOperator(request *protocol.Request, record *Record
 // returnEachItem makes each item's change through apply. The units of a grant that MayBeResold go to new grants of the operator.
 func (ledger *Ledger) returnEachItem(request *protocol.Request, record *Record, apply func(item Item, change func())) (operatorGrants []protocol.OperatorGrant) {
 	items, changeID, mayBeResold := slices.Collect(record.RangeItems), record.GetChangeID(request), ledger.MayBeResold(request.ID, record)
+	version := record.Version
 	for index, units := range record.ListReturnedUnits(request) {
 		if units <= 0 {
 			continue
 		}
 		apply(items[index], func() {
 			pool := ledger.GetPool(items[index].Pool)
+			record.Version = version // All items are one change.
 			if pool.Release(request.ID, record, units, ReturnEventTypes[request.Operation], changeID); mayBeResold && !pool.IsDeleted() {
 				cause := fmt.Sprintf("%q %q %d %q", pool.Name, request.ID, request.Operation, changeID)
 				operatorGrants = append(operatorGrants, pool.grantToOperator(cause, request.ID, units))

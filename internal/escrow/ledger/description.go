@@ -32,6 +32,7 @@ func (record *Record) DescribeConfirm(id string) protocol.Grant {
 func (record *Record) MakeExtension(ttlMillis int64) ExtensionRecord {
 	return ExtensionRecord{
 		TTLMillis: ttlMillis, Code: protocol.CodeOK, ExpiresAtMillis: record.GetExpiryMillis(), Remaining: record.listOwnRemaining(), AddedUnits: record.getOrder().AddedUnits,
+		Version: record.Version,
 	}
 }
 

@@ -16,7 +16,7 @@ const unknownSuffixLength = -1
 // putItemEvent saves the event of one item of a cart, apart from the cart's record.
 func (ledger *Ledger) putItemEvent(id string, record *Record, cause change) {
 	summary := *record
-	summary.Items = nil
+	summary.Items, summary.Version = nil, record.getVersionAfterReturn(cause.eventType)
 	ledger.buffer, _ = summary.MarshalMsg(ledger.buffer[:0]) // Fails only for types that a Record does not contain.
 	ledger.buffer = msgp.AppendInt(ledger.buffer, record.getPoolSuffixLength(cause.pool))
 	prefix := itemEventRecordPrefix

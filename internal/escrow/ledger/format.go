@@ -289,6 +289,12 @@ type Record struct {
 	// DeadlineMillis is the shard time at which a hold expires.
 	DeadlineMillis     int64
 	Reference, Channel string
+
+	// The record of release 443e1dfa ends here.
+
+	// Version is FirstVersion at the decision, and rises by 1 with each call or expiry that changes the grant. It is 0 if the
+	// record has not changed since an earlier release wrote it. ConfirmedVersion is its value after the first confirm.
+	Version, ConfirmedVersion uint64
 	// Order follows the record's encoding unless it is nil, so that it adds nothing to a plain grant.
 	Order *Order `msg:"-"`
 }
@@ -354,6 +360,8 @@ type ReleaseRecord struct {
 
 	// Pool is the requested item of a cart, or "" for all.
 	Pool string
+	// Version is Record.Version after the release.
+	Version uint64
 }
 
 // ExtensionRecord is the saved result of one extension id.
@@ -367,6 +375,8 @@ type ExtensionRecord struct {
 	AddedUnits []int64
 	// StateBeforeRelease accompanies CodeReleased: see GetStateBeforeRelease.
 	StateBeforeRelease protocol.State
+	// Version is Record.Version after a successful extension.
+	Version uint64
 }
 
 // CartReleaseRow is a release, cancel, expiry or amendment of a cart that has items left to return. It locks the grant's id.

@@ -432,8 +432,8 @@ func (z *DeletionRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExtensionRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt64(o, z.TTLMillis)
 	o = msgp.AppendUint8(o, uint8(z.Code))
 	o = msgp.AppendInt64(o, z.ExpiresAtMillis)
@@ -446,6 +446,7 @@ func (z *ExtensionRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.AddedUnits[za0002])
 	}
 	o = msgp.AppendUint8(o, uint8(z.StateBeforeRelease))
+	o = msgp.AppendUint64(o, z.Version)
 	return
 }
 
@@ -548,6 +549,14 @@ func (z *ExtensionRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -562,7 +571,7 @@ func (z *ExtensionRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExtensionRecord) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Remaining) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.AddedUnits) * (msgp.Int64Size)) + msgp.Uint8Size
+	s = 1 + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Remaining) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.AddedUnits) * (msgp.Int64Size)) + msgp.Uint8Size + msgp.Uint64Size
 	return
 }
 
@@ -2274,8 +2283,8 @@ func (z *PoolRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Quantity)
 	o = msgp.AppendInt64(o, z.Remaining)
@@ -2302,6 +2311,8 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.DeadlineMillis)
 	o = msgp.AppendString(o, z.Reference)
 	o = msgp.AppendString(o, z.Channel)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendUint64(o, z.ConfirmedVersion)
 	return
 }
 
@@ -2491,6 +2502,22 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ConfirmedVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmedVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2509,19 +2536,20 @@ func (z *Record) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.ShortPool) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel)
+	s += msgp.StringPrefixSize + len(z.ShortPool) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReleaseRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.Quantity)
 	o = msgp.AppendInt64(o, z.Released)
 	o = msgp.AppendInt64(o, z.Remaining)
 	o = msgp.AppendString(o, z.Pool)
+	o = msgp.AppendUint64(o, z.Version)
 	return
 }
 
@@ -2566,6 +2594,14 @@ func (z *ReleaseRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2580,7 +2616,7 @@ func (z *ReleaseRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReleaseRecord) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Pool)
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Pool) + msgp.Uint64Size
 	return
 }
 

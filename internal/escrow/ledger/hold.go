@@ -114,7 +114,7 @@ func (ledger *Ledger) PopDueHold(shardTime time.Duration) (id string, isDue bool
 // Extend makes a hold last at least until expiresAtMillis and deadlineMillis, and saves the record.
 func (ledger *Ledger) Extend(id, extensionID string, record *Record, expiresAtMillis, deadlineMillis int64) {
 	ledger.RemoveHold(id, record)
-	record.ExtendedUntilMillis = max(record.ExtendedUntilMillis, expiresAtMillis)
+	record.ExtendedUntilMillis, record.Version = max(record.ExtendedUntilMillis, expiresAtMillis), record.getNextVersion()
 	record.DeadlineMillis = max(record.GetDeadlineMillis(), deadlineMillis)
 	ledger.AddHold(id, record)
 	ledger.putChange(id, record, change{eventType: protocol.EventExtended, id: extensionID})

@@ -31,7 +31,7 @@ func (pool *Pool) addAllocated(units int64, isHold bool) {
 }
 
 func (ledger *Ledger) saveGrant(id string, record *Record) {
-	record.Outcome, record.State = protocol.OutcomeGranted, protocol.StateConfirmed
+	record.Outcome, record.State, record.Version = protocol.OutcomeGranted, protocol.StateConfirmed, FirstVersion
 	ledger.markAsLaterGrant(record)
 	cause := change{eventType: protocol.EventGranted}
 	if record.ExpiresAtMillis != 0 {
@@ -45,7 +45,7 @@ func (ledger *Ledger) saveGrant(id string, record *Record) {
 func (ledger *Ledger) Confirm(id string, record *Record) {
 	var cause change
 	if record.State == protocol.StateHeld {
-		cause.eventType = protocol.EventConfirmed
+		cause.eventType, record.Version = protocol.EventConfirmed, record.getNextVersion()
 		for item := range record.RangeItems {
 			if pool := ledger.GetPool(item.Pool); !pool.row.IsPurged {
 				pool.editRow().Held -= item.Remaining
@@ -53,7 +53,7 @@ func (ledger *Ledger) Confirm(id string, record *Record) {
 		}
 		ledger.RemoveHold(id, record)
 	}
-	record.State, record.ConfirmedUnits = protocol.StateConfirmed, record.Remaining
+	record.State, record.ConfirmedUnits, record.ConfirmedVersion = protocol.StateConfirmed, record.Remaining, record.Version
 	for index := range record.Items {
 		record.Items[index].ConfirmedUnits = record.getOwnRemaining(index)
 	}
@@ -105,6 +105,7 @@ func (pool *Pool) Release(id string, record *Record, units int64, eventType prot
 	if record.Order != nil {
 		record.Order.Return = nil
 	}
+	record.Version = record.getVersionAfterReturn(eventType)
 	pool.ledger.putChange(id, record, makeReturnChange(eventType, releaseID, pool.Name, units))
 }
 
@@ -130,7 +131,7 @@ func (pool *Pool) returnUnits(id string, record *Record, units int64) {
 
 // SaveRelease saves and returns the result of a release that has returned units.
 func (ledger *Ledger) SaveRelease(request *protocol.Request, record *Record, units int64) ReleaseRecord {
-	release := ReleaseRecord{Quantity: request.Quantity, Released: units}
+	release := ReleaseRecord{Quantity: request.Quantity, Released: units, Version: record.Version}
 	release.Pool, release.Remaining, _ = record.SelectReleasedItem(request)
 	if !failpoint.IsEnabled("release_applied_twice") {
 		ledger.PutRelease(request.ID, GetReleaseID(request.ReleaseID, release.Pool), record, release)

@@ -1,0 +1,17 @@
+package ledger
+
+import "github.com/escrowd/escrowd/internal/cluster/protocol"
+
+// FirstVersion is the Record.Version of a grant or a refusal as it was decided.
+const FirstVersion = 1
+
+// getNextVersion skips FirstVersion for a record of an earlier release, so that it always means an unchanged decision.
+func (record *Record) getNextVersion() uint64 { return max(record.Version, FirstVersion) + 1 }
+
+// getVersionAfterReturn gives the removals of an amendment the version that its additions have saved.
+func (record *Record) getVersionAfterReturn(eventType protocol.EventType) uint64 {
+	if eventType == protocol.EventAmended {
+		return record.Version
+	}
+	return record.getNextVersion()
+}
