@@ -20,7 +20,6 @@ func addSettleCommand(group *cobra.Command, flags *remoteFlags) {
 	command := &cobra.Command{Use: "settle (--calls FILE | --assume-sold) [--dry-run]", Short: "End the quarantine after a recovery", Args: cobra.NoArgs}
 	command.Long = `End the quarantine after "escrowd cluster recover". The calls in FILE are added to the recovered shards, and the units
 that no grant then holds go on sale again. With --assume-sold they are granted to ids of yours instead. Both can be combined.
---assume-sold also finalizes a pending upgrade, which cannot be undone, since the previous release would sell those units.
 
 RISK: a settlement can oversell unless two statements are true, which no node can verify:
   1. No retired machine acknowledges anything more.
@@ -45,9 +44,6 @@ without the recovery. It is safe to interrupt, and to repeat with the same file.
 		}
 		if err != nil {
 			return err
-		}
-		options.AnnounceFinalization = func() {
-			command.PrintErrln("--assume-sold finalizes the upgrade. No node can then be rolled back, and a stopped one needs this release to rejoin.")
 		}
 		result, err := coordinator.Settle(options)
 		if err != nil && !errors.Is(err, disaster.ErrDeficit) {

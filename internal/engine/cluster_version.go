@@ -24,30 +24,30 @@ type versionGate struct {
 	logger    *slog.Logger
 	supported protocol.VersionRange
 	saved     atomic.Uint32
-	// initial is the version of a cluster in which no node has saved one.
-	initial protocol.Version
-	// common limits initial to what every build supports of which this process has heard, also through other nodes.
-	common protocol.Version
 	// lastRejected limits the log to one line per unsupported version.
 	lastRejected protocol.Version
 	// err is a failed write, which is fatal.
 	err error
 }
 
-// openVersionGate fails if the directory may hold a format outside supported. It writes nothing.
+// openVersionGate fails if the directory may hold a format above supported. It raises a lower or missing version to
+// supported.Min, and must precede every other write: a build that cannot read what follows then refuses the directory.
 func openVersionGate(fs disk.FS, logger *slog.Logger, supported protocol.VersionRange) (*versionGate, error) {
-	gate := &versionGate{fs: fs, logger: logger, supported: supported, initial: supported.Min, common: supported.Max}
+	gate := &versionGate{fs: fs, logger: logger, supported: supported}
 	switch stored, err := storage.ReadAtomicFile(fs, clusterVersionFileName); {
 	case errors.Is(err, os.ErrNotExist):
 	case err != nil && !errors.Is(err, storage.ErrCorrupt):
 		return nil, err
 	case len(stored) == 0:
 		logger.Error("the cluster version file is damaged; learning the version from peers", "error", err)
-	case !supported.CanJoin(protocol.Version(stored[0])):
+	case protocol.Version(stored[0]) > supported.Max:
 		return nil, fmt.Errorf("the data directory has cluster_version=%d, but this build supports versions=%s; start a build that supports %[1]d",
 			stored[0], supported)
 	default:
 		gate.saved.Store(uint32(stored[0]))
+	}
+	if !gate.admitVersion(supported.Min) {
+		return nil, fmt.Errorf("save cluster_version=%d: %w", supported.Min, gate.err)
 	}
 	return gate, nil
 }
@@ -56,7 +56,7 @@ func (gate *versionGate) getVersion() protocol.Version { return protocol.Version
 
 // admitVersion raises the saved version to at least version, and reports whether data of that version may be handled.
 func (gate *versionGate) admitVersion(version protocol.Version) bool {
-	if !gate.supported.CanJoin(version) {
+	if version > gate.supported.Max {
 		if version != gate.lastRejected {
 			gate.lastRejected = version
 			gate.logger.Error("dropping packets of an unsupported cluster version", "cluster_version", version, "supported_versions", gate.supported.String())
@@ -75,20 +75,7 @@ func (gate *versionGate) admitVersion(version protocol.Version) bool {
 	return true
 }
 
-func (gate *versionGate) lowerCommonVersion(version protocol.Version) {
-	gate.common = min(gate.common, max(version, gate.supported.Min))
-}
-
-// initializeVersion must be called only once a local shard serves. The node has then heard a quorum or the shard's
-// registrars, so if it still has no version, neither have they.
-func (gate *versionGate) initializeVersion() {
-	if gate.getVersion() == 0 {
-		gate.admitVersion(min(gate.initial, gate.common))
-	}
-}
-
-// GetClusterVersion returns the highest version whose formats the node may write, or 0 for the lowest that it supports.
-// It is safe for concurrent use.
+// GetClusterVersion returns the highest version whose formats the node may write. It is safe for concurrent use.
 func (engine *Engine) GetClusterVersion() protocol.Version { return engine.versionGate.getVersion() }
 
 // RaiseClusterVersion is irreversible, and spreads to every node. All of them must support version.
@@ -96,18 +83,9 @@ func (engine *Engine) RaiseClusterVersion(version protocol.Version) {
 	engine.versionGate.admitVersion(version)
 }
 
-// initializeClusterVersion keeps the empty directories of a recovered cluster from finalizing an upgrade. A higher version comes
-// from a surviving node, or from the backup.
-func (engine *Engine) initializeClusterVersion() {
-	if engine.config.Cluster.CountRecoveries() > 0 {
-		engine.versionGate.initial = engine.versionGate.supported.Min
-	}
-	engine.versionGate.initializeVersion()
-}
-
 func (engine *Engine) sendVersionedPacket(to topology.NodeID, packet *protocol.Packet) {
 	packet.ClusterVersion, packet.ServingMapVersion = engine.GetClusterVersion(), engine.servingMapVersion
-	packet.LayoutHash, packet.CommonVersion = engine.getLayoutHash(to), engine.versionGate.common
+	packet.LayoutHash = engine.getLayoutHash(to)
 	engine.describeRecoveries(to, packet)
 	engine.config.Send(to, packet)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/storage"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
@@ -24,10 +25,10 @@ func openTestGate(t *testing.T, fs disk.FS) *versionGate {
 func TestSavedVersionIsTheHighestAdmittedAcrossRestarts(t *testing.T) {
 	for seed := range uint64(50) {
 		random, fs := rand.New(rand.NewPCG(seed, 0)), disk.NewMemoryFS()
-		var expected protocol.Version
+		expected := protocol.Version(4)
 		for range 8 {
 			version := protocol.Version(random.IntN(9))
-			isSupported := version == 0 || (version >= 4 && version <= 6)
+			isSupported := version <= 6
 			if isSupported {
 				expected = max(expected, version)
 			}
@@ -42,74 +43,20 @@ func TestSavedVersionIsTheHighestAdmittedAcrossRestarts(t *testing.T) {
 func TestBuildWithoutTheSavedVersionRefusesToStart(t *testing.T) {
 	fs := disk.NewMemoryFS()
 	openTestGate(t, fs).admitVersion(5)
-	for _, supported := range []protocol.VersionRange{{Min: 4, Max: 4}, {Min: 6, Max: 7}} {
-		_, err := openVersionGate(fs, slog.New(slog.DiscardHandler), supported)
-		if expected := "cluster_version=5, but this build supports versions=" + supported.String(); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("err=%v, expected %q", err, expected)
-		}
+	_, err := openVersionGate(fs, slog.New(slog.DiscardHandler), protocol.VersionRange{Min: 3, Max: 4})
+	if expected := "cluster_version=5, but this build supports versions=3-4"; err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("err=%v, expected %q", err, expected)
 	}
 }
 
-// TestStoredDirectoriesOpen checks the directories from before the version file.
-func TestOnlyANewClusterStartsAtTheHighestVersion(t *testing.T) {
-	supported := protocol.SupportedVersions
-	for name, test := range map[string]struct {
-		startCount            int
-		peerVersion, expected protocol.Version
-	}{
-		"new cluster":                    {startCount: 1, expected: supported.Max},
-		"restarted before its bootstrap": {startCount: 2, expected: supported.Max},
-		"wiped node during an upgrade":   {startCount: 1, peerVersion: supported.Min, expected: supported.Min},
-	} {
-		fs := disk.NewMemoryFS()
-		for startIndex := range test.startCount {
-			executor := &disk.QueueExecutor{}
-			engine, err := New(Config{
-				FS: fs, Cluster: apitest.NewCluster(3, "fra"), Logger: slog.New(slog.DiscardHandler), Executor: executor, Random: rand.New(rand.NewPCG(1, 1)),
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
-			if startIndex == test.startCount-1 {
-				engine.versionGate.admitVersion(test.peerVersion)
-				if engine.initializeClusterVersion(); engine.GetClusterVersion() != test.expected {
-					t.Errorf("%s: version=%d, expected %d", name, engine.GetClusterVersion(), test.expected)
-				}
-			}
-			executor.Drain()
-			if err := engine.Close(); err != nil {
-				t.Fatal(err)
-			}
-		}
-	}
-}
-
-func TestNewClusterStartsAtAVersionThatAnIndirectPeerSupports(t *testing.T) {
-	supported := protocol.SupportedVersions
-	for peerVersion, expected := range map[protocol.Version]protocol.Version{0: supported.Min, supported.Max: supported.Max, supported.Max + 1: supported.Max} {
-		startEngine := func(node topology.NodeID, send func(topology.NodeID, *protocol.Packet)) *Engine {
-			engine, err := New(Config{
-				FS: disk.NewMemoryFS(), Cluster: apitest.NewCluster(3, "fra"), Node: node, Logger: slog.New(slog.DiscardHandler),
-				Executor: &disk.QueueExecutor{}, Random: rand.New(rand.NewPCG(1, 1)), Send: send,
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
-			return engine
-		}
-		leader := startEngine(0, nil)
-		intermediary := startEngine(1, func(to topology.NodeID, packet *protocol.Packet) {
-			if to == 0 {
-				leader.Receive(Time{}, 1, packet)
-			}
-		})
-		intermediary.Receive(Time{}, 2, &protocol.Packet{CommonVersion: peerVersion})
-		intermediary.RequestReports([]topology.NodeID{0})
-		if err := intermediary.Advance(Time{}); err != nil {
+func TestOpeningSavesTheLowestSupportedVersion(t *testing.T) {
+	fs := disk.NewMemoryFS()
+	for _, test := range []struct{ minVersion, expected protocol.Version }{{4, 4}, {7, 7}, {6, 7}} {
+		if _, err := openVersionGate(fs, slog.New(slog.DiscardHandler), protocol.VersionRange{Min: test.minVersion, Max: 8}); err != nil {
 			t.Fatal(err)
 		}
-		if leader.initializeClusterVersion(); leader.GetClusterVersion() != expected {
-			t.Errorf("peerVersion=%d: version=%d, expected %d", peerVersion, leader.GetClusterVersion(), expected)
+		if stored, err := storage.ReadAtomicFile(fs, clusterVersionFileName); err != nil || protocol.Version(stored[0]) != test.expected {
+			t.Errorf("test=%+v: stored=%v err=%v", test, stored, err)
 		}
 	}
 }

@@ -45,7 +45,6 @@ func TestBlockedPoolsLeaveConnectionsForOthers(t *testing.T) {
 // The leader that keeps the waiting confirm can fail, so the router must keep it too.
 func TestConfirmWithoutParkedSlotIsDetached(t *testing.T) {
 	engine, refusalCounts := newRefusalCounter(t)
-	engine.RaiseClusterVersion(protocol.Version9)
 	engine.SetConnectionLimit(0)
 	engine.SubmitOnConnection(Time{}, slowToken, &protocol.Request{Operation: protocol.OperationConfirm, ID: "@iad:1"}, &Connection{})
 	detachedCopyCount := 0

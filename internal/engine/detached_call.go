@@ -37,9 +37,6 @@ func (router *router) detachCall(current, original *call) {
 	if original.isDetached || !original.request.Operation.PreventsExpiry() || detached.keys[key] || !detached.slots.HasRoom(original.home) {
 		return
 	}
-	if router.engine.GetClusterVersion() < protocol.Version9 { // An older leader would apply the call to a reused id.
-		return
-	}
 	detached.keys[key] = true
 	detached.slots.TakeSlot(original.home)
 	router.freeSlots = router.freeSlots[:len(router.freeSlots)-1]

@@ -117,14 +117,10 @@ func New(config Config) (*Engine, error) {
 		Cluster: config.Cluster, Node: config.Node, FS: config.FS, Executor: config.Executor, MachineID: config.MachineID,
 		Random: config.Random, Logger: config.Logger, Send: engine.packets.addReplication, Tuning: config.Tuning,
 		OpenWatermarks: config.OpenWatermarks, ReadIncarnation: ledger.ReadIncarnation, RankRow: ledger.RankRow,
-		Retention: ledger.Retention{}, AreWatermarksRestorable: config.AreWatermarksRestorable, GetClusterVersion: engine.GetClusterVersion,
-		CreationRecords: config.CreationRecords,
+		Retention: ledger.Retention{}, AreWatermarksRestorable: config.AreWatermarksRestorable, CreationRecords: config.CreationRecords,
 	})
 	if err != nil {
 		return nil, err
-	}
-	if !engine.replicas.KnowsOfCommit() {
-		engine.versionGate.initial = protocol.SupportedVersions.Max // A new cluster has no earlier build to roll back to.
 	}
 	if err := engine.openCopies(); err != nil {
 		return nil, errors.Join(err, engine.replicas.Close())
@@ -153,7 +149,6 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 	if !engine.admitLayout(from, packet) || !engine.versionGate.admitVersion(packet.ClusterVersion) || !engine.admitRecoveries(from, packet) {
 		return
 	}
-	engine.versionGate.lowerCommonVersion(packet.CommonVersion)
 	engine.raiseServingMapVersion(packet.ServingMapVersion)
 	for _, message := range packet.Replication {
 		engine.replicas.Receive(now.Monotonic, from, message)
@@ -267,7 +262,6 @@ func (engine *Engine) advanceLeaders() error {
 		}
 		if leader.IsServing() && !leader.isAnnounced {
 			leader.isAnnounced = true
-			engine.initializeClusterVersion()
 			engine.raiseServingMapVersion(engine.config.Cluster.GetShardMapVersion(leader.leadership.GetShard()))
 			engine.directory.announceLeadership(leader.leadership.GetShard())
 		}
@@ -304,7 +298,6 @@ func (engine *Engine) advanceReplicas() error {
 		started, err := allocator.New(engine.now, allocator.Config{
 			Cluster: engine.config.Cluster, Log: leadership, Records: leadership, RecordLog: leadership, Network: network{engine}, ShardClock: engine.shardClocks[leadership.GetShard()],
 			Random: engine.config.Random, Logger: engine.config.Logger, Counters: &engine.counters, ServingMapVersion: engine.servingMapVersion,
-			GetClusterVersion: engine.GetClusterVersion,
 		})
 		if err != nil {
 			return err

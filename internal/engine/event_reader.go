@@ -26,10 +26,7 @@ func (engine *Engine) readEvents(leader *leader, caller allocator.Caller, query 
 	position, isKnown := logStarts.ResolvePosition(query.Position)
 	offset, length := ledger.GetEventOffset(position), leadership.GetRecordLength()
 	mapVersion := leader.GetMapVersion()
-	var recoveredAtMillis int64
-	if engine.GetClusterVersion() >= protocol.Version9 { // An older node would reject a cursor that has it.
-		recoveredAtMillis = logStarts.GetLatestStartMillis()
-	}
+	recoveredAtMillis := logStarts.GetLatestStartMillis()
 	respondWithPage := func(page *protocol.EventPage, err error) {
 		if err != nil {
 			respond(&protocol.Response{Code: getReadFailureCode(err)})

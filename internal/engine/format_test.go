@@ -126,7 +126,7 @@ func TestStoredDirectoriesOpen(t *testing.T) {
 			}
 		}
 		if version := stored.engine.GetClusterVersion(); version != protocol.SupportedVersions.Min {
-			t.Errorf("%s: clusterVersion=%d, expected %d until a finalization", archivePath, version, protocol.SupportedVersions.Min)
+			t.Errorf("%s: clusterVersion=%d, expected %d", archivePath, version, protocol.SupportedVersions.Min)
 		}
 		closeStored()
 		stored, closeStored = openSingleNode(t, storedPath)

@@ -109,7 +109,7 @@ func (engine *Engine) executeNodeStep(token uint64, request *protocol.RecoveryRe
 		}
 		report.HolderRecords, report.ImportVersion = engine.copies.ListHolderRecords(), protocol.ImportVersion
 		report.Data = engine.describeNodeData()
-		report.ClusterVersion, report.MaxClusterVersion = engine.GetClusterVersion(), engine.versionGate.supported.Max
+		report.MaxClusterVersion = engine.versionGate.supported.Max
 		report.CopyAges = append(engine.copies.ListCopyAges(engine.now.Monotonic), engine.replicas.ListRetiredLogAges(engine.now.Monotonic)...)
 		report.OutdatedPeers = slices.DeleteFunc(slices.Sorted(maps.Keys(engine.retirements.outdatedPeers)), func(peer topology.NodeID) bool { return !engine.isPeerOutdated(peer) })
 	case protocol.RecoveryStepReadLog, protocol.RecoveryStepCompareLog:

@@ -33,10 +33,10 @@ func TestFirstStartOnOneMachine(t *testing.T) {
 func TestUpgradeWithFullStop(t *testing.T) {
 	f := startFixture(t)
 	f.load.isOutage.Store(true)
-	f.runBlock("Upgrade with a full stop")
+	f.runBlock("Upgrade")
 	f.waitUntilHealthy()
 	supported := protocol.SupportedVersions
-	f.runBlock("Upgrade", fmt.Sprint("CLUSTER VERSION ", supported.Max))
+	f.runBlock("Rolling upgrades", fmt.Sprint("CLUSTER VERSION ", supported.Max))
 	f.waitForResult("escrowd cluster status", 0, fmt.Sprintf("CLUSTER VERSION SUPPORTED NODES %d %d-%[1]d 9", supported.Max, supported.Min))
 	version := strings.Fields(f.runShell("escrowd version").output)[1]
 	f.waitForResult("escrowd cluster status | grep ^sin-2", 0, "ready "+version)

@@ -50,7 +50,7 @@ type EventPage struct {
 	NextPosition uint64
 	// HasMore is set if the shard had committed records from NextPosition on when the request arrived.
 	HasMore bool
-	// RecoveredAtMillis is the latest start time of the incarnations in the shard's log, from Version9 on. A reader returns it with a position.
+	// RecoveredAtMillis is the latest start time of the incarnations in the shard's log. A reader returns it with a position.
 	RecoveredAtMillis int64
 }
 

@@ -38,10 +38,8 @@ type Packet struct {
 	RecoveryCount uint32
 	Retirements   []Retirement
 	CopyMessages  []CopyMessage
-	// LayoutHash is the sender's topology.Cluster.HashLayout of the two sites. It is 0 between initial sites, and from an earlier build.
+	// LayoutHash is the sender's topology.Cluster.HashLayout of the two sites. It is 0 between initial sites.
 	LayoutHash uint64
-	// CommonVersion is the highest that every build of which the sender has heard supports. It is 0 from an earlier build.
-	CommonVersion Version
 }
 
 // Reset empties the packet and keeps its capacity. It must precede decoding, which leaves the fields that an older sender
@@ -137,7 +135,7 @@ type Envelope struct {
 	OutputDelay time.Duration
 	// RecoveryCount accompanies RequestsIncarnation. It is the number of the last recovery that the sender has fenced.
 	RecoveryCount uint32
-	// MapVersion is the sender's committed version. It accompanies RecordedIncarnation, from cluster version 9 on.
+	// MapVersion is the sender's committed version. It accompanies RecordedIncarnation.
 	MapVersion *uint32
 }
 

@@ -1873,8 +1873,8 @@ func (z *LimitReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replication)))
 	for za0001 := range z.Replication {
@@ -1945,7 +1945,6 @@ func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.LayoutHash)
-	o = msgp.AppendUint8(o, uint8(z.CommonVersion))
 	return
 }
 
@@ -2255,18 +2254,6 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0014 uint8
-			zb0014, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CommonVersion")
-				return
-			}
-			z.CommonVersion = Version(zb0014)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2281,7 +2268,7 @@ func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Packet) Msgsize() (s int) {
-	s = 3 + msgp.Uint8Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Replication {
 		s += msgp.BytesPrefixSize + len(z.Replication[za0001])
 	}
@@ -2313,7 +2300,7 @@ func (z *Packet) Msgsize() (s int) {
 	for za0009 := range z.CopyMessages {
 		s += z.CopyMessages[za0009].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint8Size
+	s += msgp.Uint64Size
 	return
 }
 

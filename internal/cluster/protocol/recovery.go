@@ -141,7 +141,7 @@ type RecoveryReport struct {
 	Raises []ImportedCall
 	// ImportVersion accompanies Logs and Results.
 	ImportVersion uint32
-	// MaxClusterVersion accompanies Logs. It is 0 at a build that supports at most version 8.
+	// MaxClusterVersion accompanies Logs.
 	MaxClusterVersion Version
 	// CopyAges accompanies Logs.
 	CopyAges []CopyAge
@@ -151,8 +151,6 @@ type RecoveryReport struct {
 	WallMillis int64
 	// Data accompanies Logs. It is nil at an earlier build.
 	Data *NodeData
-	// ClusterVersion accompanies Logs. It is 0 at an earlier build.
-	ClusterVersion Version
 	// EarlyDeletionPools accompanies Raises. Each has a saved CodePoolNotFound of a deletion with a key, from before its creation.
 	EarlyDeletionPools []string
 }

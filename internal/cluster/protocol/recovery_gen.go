@@ -1297,8 +1297,8 @@ func (z *RecoveryPool) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendString(o, z.Problem)
 	o = msgp.AppendBool(o, z.IsFinal)
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
@@ -1390,7 +1390,6 @@ func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlyDeletionPools)))
 	for za0009 := range z.EarlyDeletionPools {
 		o = msgp.AppendString(o, z.EarlyDeletionPools[za0009])
@@ -1777,32 +1776,20 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0014 uint8
-			zb0014, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ClusterVersion")
-				return
-			}
-			z.ClusterVersion = Version(zb0014)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0015 uint32
-		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "EarlyDeletionPools")
 			return
 		}
-		if zb0015 > z5bbecee9limitArrays {
+		if zb0014 > z5bbecee9limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.EarlyDeletionPools) >= int(zb0015) {
-			z.EarlyDeletionPools = (z.EarlyDeletionPools)[:zb0015]
+		if cap(z.EarlyDeletionPools) >= int(zb0014) {
+			z.EarlyDeletionPools = (z.EarlyDeletionPools)[:zb0014]
 		} else {
-			z.EarlyDeletionPools = make([]string, zb0015)
+			z.EarlyDeletionPools = make([]string, zb0014)
 		}
 		for za0009 := range z.EarlyDeletionPools {
 			z.EarlyDeletionPools[za0009], bts, err = msgp.ReadStringBytes(bts)
@@ -1868,7 +1855,7 @@ func (z *RecoveryReport) Msgsize() (s int) {
 	} else {
 		s += z.Data.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.ArrayHeaderSize
+	s += msgp.ArrayHeaderSize
 	for za0009 := range z.EarlyDeletionPools {
 		s += msgp.StringPrefixSize + len(z.EarlyDeletionPools[za0009])
 	}

@@ -238,7 +238,7 @@ const (
 	CodeTooManyLevels       Code = 32
 	CodeOrderTooLarge       Code = 33 // An amendment would exceed MaxCartItems, or make an item's quantity exceed MaxUnits.
 	CodeHeld                Code = 34 // An amendment that requires a confirmed grant found a hold.
-	CodeStaleCall           Code = 35 // The router must repeat the call under a new call id. No client gets it. From version 9.
+	CodeStaleCall           Code = 35 // The router must repeat the call under a new call id. No client gets it.
 	CodeRecovering          Code = 40 // The result depends on commits that may be lost, until the settlement.
 	CodeCopyUnreachable     Code = 50 // A request with IsRemote is decided, but no other site has synced its result.
 	CodeSingleSite          Code = 51 // A request has IsRemote in a cluster of one site.

@@ -71,8 +71,6 @@ type Config struct {
 	ShardClock ledger.ShardClock
 	// ServingMapVersion is a hint, as in protocol.Packet.
 	ServingMapVersion uint32
-	// GetClusterVersion returns the highest version whose formats may be written, or 0 for the lowest. It only rises.
-	GetClusterVersion func() protocol.Version
 }
 
 // Allocator leads one shard for one term. It passes events to its parts, each of which uses only the parts above it.
@@ -108,7 +106,6 @@ func New(now Time, config Config) (*Allocator, error) {
 	allocator.expiries = &expiryScheduler{leader: leader, editor: allocator.editor}
 	allocator.settler = &settler{inheritor: &inheritor{leader: leader}, releaser: allocator.releaser, sales: allocator.sales}
 	loaded.SetTime(now.WallMillis)
-	loaded.SetClusterVersion(config.GetClusterVersion())
 	allocator.adoptRecoveries()
 	allocator.startRegistration()
 	allocator.releaser.resumeReleases()

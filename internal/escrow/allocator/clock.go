@@ -24,7 +24,6 @@ func (leader *leader) setTime(now Time) {
 	leader.detectStall(now.Monotonic)
 	leader.now = now
 	leader.ledger.SetTime(now.WallMillis)
-	leader.ledger.SetClusterVersion(leader.GetClusterVersion())
 	leader.ledger.SetClock(ledger.ClockRow{Time: leader.getShardTime(), Term: leader.Log.GetTerm(), TermStartedAt: leader.termStartedAt})
 	leader.leases.ObserveClocks(now.Monotonic, now.WallMillis)
 	leader.tree.BeginStep()

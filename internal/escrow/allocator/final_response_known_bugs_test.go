@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -12,13 +13,15 @@ import (
 func TestKnownBugResultOfVersion8IsLostWithAnExchangedPool(t *testing.T) {
 	knownbug.ExpectFailure(t, "expected a replay", func(t *testing.T) {
 		shard := newSingleShard(t)
-		getCurrentVersion := shard.allocator.GetClusterVersion
-		shard.allocator.GetClusterVersion = func() protocol.Version { return protocol.Version9 - 1 }
 		shard.createPools(10, "old", "new")
 		extension := protocol.Request{Operation: protocol.OperationExtend, ID: "order", ReleaseID: "payment", TTLMillis: 2 * hourMillis}
 		shard.expectCode(protocol.CodeOK, makeCart("order", hourMillis, "old"))
 		shard.expectCode(protocol.CodeOK, extension)
-		shard.allocator.GetClusterVersion = getCurrentVersion
+		for key, value := range shard.records {
+			if strings.Contains(key, "payment") {
+				value[7] &^= 0x80 // Cluster version 8 did not set the header's flag for a permanent record.
+			}
+		}
 		record, _, _ := shard.allocator.ledger.GetRecord("order")
 		exchange := makeAmendment("order", "exchange", protocol.Item{Pool: "new", Quantity: 1}, protocol.Item{Pool: "old", Quantity: -record.GetFirstItem().Remaining})
 		shard.expectCode(protocol.CodeOK, exchange)

@@ -191,12 +191,10 @@ func TestReleasedRefusalSaysWhetherTheGrantWasConfirmed(t *testing.T) {
 
 func TestResultIsFreedWithItsPoolUnlessAnExchangeCouldFollow(t *testing.T) {
 	for _, test := range []struct {
-		version       protocol.Version
 		quantity      int64
 		expectedCount int
-	}{{protocol.Version9, 1, 1}, {protocol.Version9, 2, 0}, {protocol.Version9 - 1, 1, 0}} {
+	}{{1, 1}, {2, 0}} {
 		shard := newSingleShard(t)
-		shard.allocator.GetClusterVersion = func() protocol.Version { return test.version }
 		shard.createPools(10, testPool)
 		shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationGrant, ID: "order", Pool: testPool, Quantity: 2})
 		shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationRelease, ID: "order", Quantity: test.quantity})
@@ -207,17 +205,6 @@ func TestResultIsFreedWithItsPoolUnlessAnExchangeCouldFollow(t *testing.T) {
 		if len(keys) != test.expectedCount {
 			t.Errorf("test=%+v: keys=%q remain after the compaction", test, keys)
 		}
-	}
-}
-
-func TestVersion8GetsNoStaleCallCode(t *testing.T) {
-	shard, request := newSingleShard(t), makeCart("order", 0, testPool)
-	shard.allocator.GetClusterVersion = func() protocol.Version { return protocol.Version9 - 1 }
-	shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationCreatePool, Pool: testPool, Quantity: 1, Query: &protocol.Query{OpensAtMillis: 1}})
-	shard.expectCode(protocol.CodePoolClosed, request)
-	shard.now.WallMillis++
-	if code := shard.deliverCopy(Caller{CallID: shard.callCount - 1}, request).Code; code != protocol.CodeOK {
-		t.Errorf("code=%v for an overtaken call, expected CodeOK", code)
 	}
 }
 

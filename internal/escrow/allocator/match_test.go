@@ -172,7 +172,6 @@ func (shard *singleShard) startAllocator(cluster *topology.Cluster, host interfa
 	if shard.allocator, err = New(shard.now, Config{
 		Cluster: cluster, Log: host, Network: host, Random: rand.New(rand.NewPCG(uint64(host.GetShard()), shard.term)),
 		Logger: slog.New(slog.DiscardHandler), Counters: &protocol.Counters{},
-		GetClusterVersion: func() protocol.Version { return protocol.SupportedVersions.Max },
 	}); err != nil {
 		shard.t.Fatal(err)
 	}

@@ -67,7 +67,6 @@ func (calls *callTable) saveRefusal(current *call, response *protocol.Response) 
 		calls.ledger.RaiseCallWatermark(current.caller)
 	case isSavedWithGrant(current.request.Operation, result.Code):
 		calls.ledger.CloseID(&current.request)
-	case result.Code == protocol.CodeConfirmed && calls.GetClusterVersion() < protocol.Version9: // An older leader would replay it after a deletion.
 	case response.Replayed || !isRevocable(result.Code) && !isRevocableByAmendment(result.Code) && result.Code != protocol.CodeConfirmed:
 	case calls.ledger.GetResult(current.caller).Code != 0: // The code is for the copies of this call alone.
 	case !current.isWriteWithID():

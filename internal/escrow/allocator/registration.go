@@ -113,8 +113,7 @@ func (registration *registration) inheritMapVersion() {
 
 // lacksRecovery reports whether an added shard may count the confirmation of an incarnation that this shard knows to be retired.
 func (registration *registration) lacksRecovery(envelope *protocol.Envelope) bool {
-	return registration.GetClusterVersion() >= protocol.Version9 && registration.Cluster.GetShardMapVersion(envelope.From) > 0 &&
-		envelope.RecoveryCount < registration.ledger.GetIdentity().RecoveryCount
+	return registration.Cluster.GetShardMapVersion(envelope.From) > 0 && envelope.RecoveryCount < registration.ledger.GetIdentity().RecoveryCount
 }
 
 // checkIncarnation records the sender's incarnation, and reports whether its messages may be handled.
@@ -173,9 +172,7 @@ func (registration *registration) reportIncarnation(recorded recordedIncarnation
 	registration.includeInMap(recorded.shard)
 	if registration.ledger.GetIdentity().IsRegistered || cluster.GetShardMapVersion(recorded.shard) <= cluster.GetShardMapVersion(registration.shard) {
 		envelope := registration.outbox.GetDurableEnvelope(recorded.shard)
-		if envelope.RecordedIncarnation = recorded.incarnation; registration.GetClusterVersion() >= protocol.Version9 {
-			envelope.MapVersion = new(registration.GetMapVersion())
-		}
+		envelope.RecordedIncarnation, envelope.MapVersion = recorded.incarnation, new(registration.GetMapVersion())
 	} else if !slices.Contains(registration.laterShards, recorded) {
 		registration.laterShards = append(registration.laterShards, recorded)
 	}

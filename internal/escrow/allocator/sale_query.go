@@ -12,12 +12,11 @@ import (
 // "Unknown sales" in spec/opening.md. A shard without an account for a pool knows neither its sale nor its ancestors. No sale
 // is refused, and no unit moves for it, before the shard knows both for each of its pools.
 
-// isSaleUnknown is false before version 9, because an older shard ignores a query.
 func (leader *leader) isSaleUnknown(pool *pool) bool {
 	if failpoint.IsEnabled("sold_out_before_opening") {
 		return false
 	}
-	return pool.rights.Account == nil && (!pool.hasObservedSale || pool.isKnownAsChild) && leader.GetClusterVersion() >= protocol.Version9
+	return pool.rights.Account == nil && (!pool.hasObservedSale || pool.isKnownAsChild)
 }
 
 // hasUnknownSale reports whether a call that needs the units of pool, and those of any items, may still get CodePoolClosed.

@@ -36,8 +36,7 @@ func (calls *callTable) admitScope(current *call) bool {
 // applyScopedID redirects a call that would close an id for other scopes: see ledger.ResolveScopedID.
 func (calls *callTable) applyScopedID(current *call, record *ledger.Record, isOutOfScope bool) error {
 	request := &current.request
-	// A leader of version 8 would grant an id with a scoped closure. No leader grants an unsafe one.
-	if !request.Scope.SharesIDs || calls.GetClusterVersion() < protocol.Version9 || !pathname.IsSafe(request.ID) {
+	if !request.Scope.SharesIDs || !pathname.IsSafe(request.ID) { // No leader grants an unsafe id.
 		return nil
 	}
 	scopedID, err := calls.ledger.ResolveScopedID(request, record, isOutOfScope, !calls.isSpaceLow(protocol.SpaceRefusesIDs))

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -36,9 +35,9 @@ func (ledger *Ledger) IsBelowCallWatermark(key CallKey) bool {
 	return slices.ContainsFunc(ledger.watermarks.byNode[key.Node], func(watermark uint64) bool { return isCoveredByWatermark(key.CallID, watermark) })
 }
 
-// RaiseCallWatermark records a refusal that is not saved. It does nothing before version 9.
+// RaiseCallWatermark records a refusal that is not saved.
 func (ledger *Ledger) RaiseCallWatermark(key CallKey) {
-	if ledger.clusterVersion < protocol.Version9 || ledger.IsBelowCallWatermark(key) {
+	if ledger.IsBelowCallWatermark(key) {
 		return
 	}
 	table := &ledger.watermarks

@@ -3,13 +3,12 @@ package ledger
 import (
 	"testing"
 
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 func TestCallWatermarksCoverEachProcessOfANode(t *testing.T) {
 	const topBit, firstID, secondID = 1 << 63, 5, 1 << 60 // The first process's ids have just wrapped around.
-	ledger := &Ledger{clusterVersion: protocol.Version9, watermarks: callWatermarks{byNode: map[topology.NodeID][]uint64{}}}
+	ledger := &Ledger{watermarks: callWatermarks{byNode: map[topology.NodeID][]uint64{}}}
 	ledger.RaiseCallWatermark(CallKey{Node: 1, CallID: firstID | topBit})
 	for offset := range uint64(2 * maxWatermarks) {
 		ledger.RaiseCallWatermark(CallKey{Node: 1, CallID: secondID + offset})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
@@ -62,8 +61,6 @@ type Ledger struct {
 	isClockDirty bool
 	// assumedSale is nil until it is read.
 	assumedSale *AssumedSaleRecord
-	// clusterVersion is the highest version whose formats may be written.
-	clusterVersion protocol.Version
 }
 
 // Load opens a store's committed rows. Its cost does not depend on the number of pools or holds.
@@ -118,9 +115,6 @@ func (ledger *Ledger) loadRow(key string, value []byte) (err error) {
 	}
 	return err
 }
-
-// SetClusterVersion permits the formats of version from now on.
-func (ledger *Ledger) SetClusterVersion(version protocol.Version) { ledger.clusterVersion = version }
 
 // HasUnflushedRows reports whether Flush would write anything.
 func (ledger *Ledger) HasUnflushedRows() bool {

@@ -76,9 +76,9 @@ func (ledger *Ledger) SaveConfirmRefusal(id string, record *Record) {
 }
 
 // GetStateBeforeRelease returns the Grant.State of a new CodeReleased for an extension or an amendment. It selects the text of
-// the refusal, which a node of version 8 would not replay identically.
+// the refusal.
 func (ledger *Ledger) GetStateBeforeRelease(record *Record) protocol.State {
-	if record.State == protocol.StateReleased && (record.TTLMillis == 0 || record.ConfirmedUnits > 0) && ledger.clusterVersion >= protocol.Version9 {
+	if record.State == protocol.StateReleased && (record.TTLMillis == 0 || record.ConfirmedUnits > 0) {
 		return protocol.StateConfirmed
 	}
 	return protocol.StateNone

@@ -88,7 +88,7 @@ func (ledger *Ledger) putDependentRecord(key string, owner *Record, cause change
 // those of the header, and compaction sees only the header. The result is then permanent.
 func (ledger *Ledger) putResultRecord(key string, grant *Record, body []byte) {
 	ledger.recordBuffer = append(ledger.appendHeader(ledger.recordBuffer[:0], grant, &change{}), body...)
-	if grant.Remaining > 0 && ledger.clusterVersion >= protocol.Version9 { // An older leader would replay it for a reused id.
+	if grant.Remaining > 0 {
 		ledger.recordBuffer[headerFlagsOffset] |= permanentFlag
 	}
 	ledger.store.PutRecord(key, ledger.recordBuffer)

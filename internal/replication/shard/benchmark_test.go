@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/raftnode"
 	"github.com/escrowd/escrowd/internal/replication/recovery"
@@ -104,8 +103,7 @@ func startBenchmarkSite(b *testing.B, replicaCount, rate int) *benchmarkSite {
 		b.Cleanup(func() { _ = directory.Close() })
 		id, node := topology.NodeID(index), &benchmarkNode{site: s, events: make(chan func(), 1<<16)}
 		node.manager, err = NewReplicaManager(Config{
-			GetClusterVersion: func() protocol.Version { return protocol.SupportedVersions.Max },
-			Cluster:           newTestCluster(3, 0, replicaCount), Node: id, FS: directory, Executor: node, ReadIncarnation: readTestIncarnation, RankRow: rankTestRow,
+			Cluster: newTestCluster(3, 0, replicaCount), Node: id, FS: directory, Executor: node, ReadIncarnation: readTestIncarnation, RankRow: rankTestRow,
 			Random: rand.New(rand.NewPCG(uint64(index), 0)), Logger: slog.New(slog.DiscardHandler),
 			Send: func(to topology.NodeID, message []byte) {
 				receiver, copied := s.nodes[to], slices.Clone(message)

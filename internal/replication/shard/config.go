@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
@@ -37,8 +36,6 @@ type Config struct {
 	ReadIncarnation func(getRow func(key string) (string, bool)) (incarnation uint64, hasServed bool)
 	// Retention selects the records that compaction drops. If it is nil, all are kept.
 	Retention Retention
-	// GetClusterVersion returns the highest version whose formats may be written, or 0 for the lowest. It only rises.
-	GetClusterVersion func() protocol.Version
 	// Random must not repeat its sequence after a restart: it supplies the recovery nonces.
 	Random *rand.Rand
 	Logger *slog.Logger

@@ -108,15 +108,10 @@ func NewReplicaManager(config Config) (*ReplicaManager, error) {
 	m.loadSpaceBudget()
 	m.beginDiscovery()
 	m.findAwaitedShards()
-	if len(m.replicas) > 0 && !m.KnowsOfCommit() {
+	if len(m.replicas) > 0 && !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.recovery.KnowsOfCommit() }) {
 		config.Logger.Info("the data directory is empty, so this node waits to join its shards; a new shard needs `escrowd cluster bootstrap`")
 	}
 	return m, nil
-}
-
-// KnowsOfCommit reports whether any of the node's replicas has evidence of a committed entry.
-func (m *ReplicaManager) KnowsOfCommit() bool {
-	return slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.recovery.KnowsOfCommit() })
 }
 
 // Receive handles a message from a peer's Config.Send. It does not retain message, and drops

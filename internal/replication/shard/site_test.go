@@ -14,7 +14,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/escrowd/escrowd/internal/replication/recovery"
@@ -266,8 +265,7 @@ func (n *testNode) getConfig() Config {
 		fs = volumeFS{fs, n.volumeID}
 	}
 	return Config{
-		GetClusterVersion: func() protocol.Version { return protocol.SupportedVersions.Max },
-		Cluster:           s.cluster, Node: n.id, FS: fs, Executor: n, Random: s.random, Tuning: s.tuning,
+		Cluster: s.cluster, Node: n.id, FS: fs, Executor: n, Random: s.random, Tuning: s.tuning,
 		OpenWatermarks: n.watermarks.Open, AreWatermarksRestorable: n.areWatermarksRestorable, MachineID: n.machineID,
 		ReadIncarnation: readTestIncarnation, RankRow: rankTestRow, Retention: testRetention{},
 		Logger: slog.New(handler).With("node", n.id),

@@ -61,7 +61,7 @@ func requireSupportedVersion(version protocol.Version) error {
 func (identity *backupIdentity) raiseVersion(version protocol.Version) error {
 	identity.mutex.Lock()
 	defer identity.mutex.Unlock()
-	if version < protocol.Version9 || version <= identity.version {
+	if version <= identity.version {
 		return nil
 	}
 	err := requireSupportedVersion(version)

@@ -47,10 +47,6 @@ func (c *Coordinator) adoptClusterVersion(sources []Source) error {
 			return fmt.Errorf("node=%s runs a build that does not support the backup's cluster_version=%d; upgrade it", c.Cluster.FormatNode(node), version)
 		}
 	}
-	return c.raiseClusterVersion(version)
-}
-
-func (c *Coordinator) raiseClusterVersion(version protocol.Version) error {
 	var tasks []*task
 	for _, node := range c.listRespondingNodes() {
 		tasks = append(tasks, &task{node: node, request: protocol.RecoveryRequest{Step: protocol.RecoveryStepRaiseVersion, ClusterVersion: version}})

@@ -23,8 +23,6 @@ type SettleOptions struct {
 	SharedScopes []protocol.GrantScope
 	// RefusedRequests have got a refusal that holds for each of their attempts, so an unanswered one has had no effect.
 	RefusedRequests []protocol.Request
-	// AnnounceFinalization, unless it is nil, is called before the cluster version is raised, since a later step can fail. A dry run calls it too.
-	AnnounceFinalization func()
 }
 
 // SettleResult is the plan of a settlement.
@@ -34,8 +32,6 @@ type SettleResult struct {
 	// ImportedCallCount is the number of the file's calls that the shards lacked.
 	ImportedCallCount int          `json:"imported_calls"`
 	Pools             []PoolResult `json:"pools"`
-	// FinalizesUpgrade says that SettleOptions.AssumesSold raises the cluster version.
-	FinalizesUpgrade bool `json:"finalizes_upgrade,omitzero"`
 }
 
 // PoolResult describes a pool with quarantined or imported units.
@@ -96,15 +92,11 @@ func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 	if err := s.findFrozenShards(); err != nil || len(s.frozenShards) == 0 {
 		return s.result, err
 	}
-	if err := s.planFinalization(); err != nil {
-		return s.result, err
-	}
 	imports, err := s.planImports()
 	if err != nil || options.IsDryRun {
 		return s.result, err
 	}
 	for _, runStep := range []func() error{
-		s.finalizeUpgrade,
 		func() error { return s.commitImports(imports) },
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepSeal, nil)) },
 		s.pollShards, s.checkDeficits, s.settlePools, s.checkMapVersion,

@@ -16,10 +16,10 @@ func TestBothSidesAgreeOnVersionCompatibility(t *testing.T) {
 	}{
 		"rolling restart":                  {makeOffer(4, 4, 4), makeOffer(4, 5, 4), true},
 		"finalization in progress":         {makeOffer(4, 5, 4), makeOffer(4, 5, 5), true},
-		"wiped node":                       {makeOffer(4, 5, 0), makeOffer(5, 6, 5), true},
-		"old build after the finalization": {makeOffer(4, 4, 0), makeOffer(4, 5, 5), false},
-		"skipped finalization":             {makeOffer(4, 5, 4), makeOffer(5, 6, 0), false},
-		"disjoint ranges":                  {makeOffer(4, 4, 0), makeOffer(5, 6, 0), false},
+		"next upgrade":                     {makeOffer(4, 5, 5), makeOffer(5, 6, 5), true},
+		"old build after the finalization": {makeOffer(4, 4, 4), makeOffer(4, 5, 5), false},
+		"skipped finalization":             {makeOffer(4, 5, 4), makeOffer(5, 6, 5), false},
+		"disjoint ranges":                  {makeOffer(4, 4, 4), makeOffer(5, 6, 5), false},
 	} {
 		for _, err := range []error{test.older.checkPeer(test.newer), test.newer.checkPeer(test.older)} {
 			if (err == nil) != test.isCompatible {

@@ -136,7 +136,6 @@ func newModelCluster(tb testing.TB, loaded *workload.Workload) *modelCluster {
 		var err error
 		if shard.allocator, err = allocator.New(allocator.Time{}, allocator.Config{
 			Cluster: cluster.Cluster, Log: shard, Network: shard, Random: rand.New(rand.NewPCG(1, uint64(id))), Logger: slog.Default(), Counters: &protocol.Counters{},
-			GetClusterVersion: func() protocol.Version { return protocol.SupportedVersions.Max },
 		}); err != nil {
 			tb.Fatal(err)
 		}

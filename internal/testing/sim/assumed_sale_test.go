@@ -1,13 +1,10 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/server/disaster"
-	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
@@ -69,61 +66,6 @@ func TestAssumedSaleKeepsTheReturnsOfEarlierGrantsOffSale(t *testing.T) {
 	scenario.RunFor(witnessDelay)
 	scenario.expectAllocated(map[string]int64{"stalls": 0, "circle": 0, showPool: 0})
 	scenario.expectCode(protocol.CodeOK, 1, makeCart(scenario.MakeID(1), 0, 20, "circle", "stalls"))
-}
-
-// oldNodeEnvironment reports the versions of one node as 121a5fa5 does.
-type oldNodeEnvironment struct {
-	commandEnvironment
-	node topology.NodeID
-}
-
-func (environment oldNodeEnvironment) Execute(calls []disaster.Call) ([]protocol.Response, error) {
-	responses, err := environment.commandEnvironment.Execute(calls)
-	for index, response := range responses {
-		if calls[index].Node == environment.node && response.Report != nil {
-			response.Report.Recovery.ClusterVersion, response.Report.Recovery.MaxClusterVersion = 0, 0
-		}
-	}
-	return responses, err
-}
-
-// A leader of the previous release would sell the refunds that the settlement keeps off sale.
-func TestAssumedSaleFinalizesTheUpgrade(t *testing.T) {
-	t.Parallel()
-	scenario := newScenario(t, Config{ShardCounts: []int{4}}, 90)
-	options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
-	scenario.require(scenario.updateBackup(disk.NewMemoryFS()).AddToOptions(scenario.cluster, &options) == nil, "the backup is unreadable")
-	for index := range options.Sources {
-		options.Sources[index].ClusterVersion = 0
-	}
-	scenario.destroySite(0)
-	scenario.startNodes(scenario.cluster.ListNodes())
-	options.AcceptsLoss = true
-	_, err := scenario.Recover(options)
-	scenario.require(err == nil, "recover: %v", err)
-	expectVersion := func(expected protocol.Version) {
-		t.Helper()
-		for _, id := range scenario.cluster.ListNodes() {
-			actual := scenario.nodes[id].process.engine.GetClusterVersion()
-			scenario.require(actual == expected, "node=%v has version=%d, expected %d", id, actual, expected)
-		}
-	}
-	scenario.RunFor(witnessDelay)
-	coordinator := scenario.newCoordinator()
-	coordinator.Environment = oldNodeEnvironment{commandEnvironment{scenario.Simulator}, 3}
-	_, err = coordinator.Settle(disaster.SettleOptions{AssumesSold: true})
-	scenario.require(err != nil && strings.Contains(err.Error(), "nodes=s0-3 run that release"), "err=%v, expected the refusal to name the outdated node", err)
-	scenario.require(scenario.settle(disaster.SettleOptions{AssumesSold: true, IsDryRun: true}).FinalizesUpgrade, "the dry run omits the finalization")
-	expectVersion(protocol.SupportedVersions.Min)
-	// A disaster can leave a node down for good. One that returns learns the version from its peers.
-	scenario.Kill(3)
-	scenario.RunFor(witnessDelay)
-	var announcedVersion protocol.Version
-	scenario.settle(disaster.SettleOptions{AssumesSold: true, AnnounceFinalization: func() { announcedVersion = scenario.nodes[0].process.engine.GetClusterVersion() }})
-	scenario.require(announcedVersion == protocol.SupportedVersions.Min, "the finalization was announced at version=%d, expected before the raise", announcedVersion)
-	scenario.Start(3)
-	scenario.RunFor(witnessDelay)
-	expectVersion(protocol.Version9)
 }
 
 // See journal/bug-assumed-sale-of-returned-units.md.

@@ -41,7 +41,6 @@ func TestBackupHasTheClusterVersionOfItsRecords(t *testing.T) {
 	backup := scenario.updateBackup(fs)
 	content, err := storage.ReadAtomicFile(fs, "backup")
 	versionText := fmt.Sprint("cluster_version=", protocol.SupportedVersions.Max)
-	// The previous release refuses any content but the cluster's id.
 	scenario.require(err == nil && strings.Contains(string(content), versionText), "content=%q err=%v, expected %s", content, err, versionText)
 	options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
 	err = backup.AddToOptions(scenario.cluster, &options)
@@ -57,9 +56,10 @@ func TestBackupHasTheClusterVersionOfItsRecords(t *testing.T) {
 	}
 }
 
-func TestRestoredClusterHasTheVersionOfItsBackup(t *testing.T) {
+func TestRestoredClusterHasAtLeastTheVersionOfItsBackup(t *testing.T) {
 	t.Parallel()
-	for backupVersion, expected := range map[protocol.Version]protocol.Version{0: protocol.SupportedVersions.Min, protocol.Version9: protocol.Version9} {
+	for _, backupVersion := range []protocol.Version{0, 9, protocol.SupportedVersions.Max} {
+		expected := max(backupVersion, protocol.SupportedVersions.Min)
 		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 1000)
 		options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
 		scenario.require(scenario.updateBackup(disk.NewMemoryFS()).AddToOptions(scenario.cluster, &options) == nil, "the backup is unreadable")
