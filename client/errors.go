@@ -39,7 +39,7 @@ var (
 	ErrConfirmed = &Error{Code: "confirmed"}
 	// ErrHeld means that a conditional Amend found a hold.
 	ErrHeld = &Error{Code: "held"}
-	// ErrIDConflict means that the id was used with other parameters.
+	// ErrIDConflict means that the id was used with other parameters, perhaps in a pool that is now deleted.
 	ErrIDConflict = &Error{Code: "id_conflict"}
 	// ErrReleaseExceedsGrant means that the quantity is more than remains.
 	ErrReleaseExceedsGrant = &Error{Code: "release_exceeds_grant"}

@@ -59,7 +59,7 @@ func TestBalancerStreamsLeaveAPartitionedNode(t *testing.T) {
 	}
 }
 
-// The first node's copy of the call may have taken effect before the pool's deletion, which frees the pool's ids.
+// The first node's copy of the call may have taken effect before the pool's deletion.
 func TestNotFoundAfterAnAbandonedAttemptLeavesAWriteUnknown(t *testing.T) {
 	longtest.SkipByDefault(t)
 	t.Parallel()

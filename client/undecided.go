@@ -7,10 +7,12 @@ import (
 	"slices"
 )
 
-// permanentRefusals hold for every copy of a write, whenever it runs. ErrPoolNotFound, ErrPoolDeleted, ErrGrantNotFound
-// and ErrIDConflict do not: a repeat can get them if an earlier copy took effect before its pool's deletion, which frees
-// the pool's ids. ErrPoolClosed is not saved, so a delayed copy can be granted once the pool opens.
-var permanentRefusals = []*Error{ErrSoldOut, ErrCancelled, ErrExpired, ErrReleased, ErrConfirmed, ErrHeld, ErrReleaseExceedsGrant, ErrPoolExists, ErrPoolInUse}
+// permanentRefusals hold for every copy of a write, whenever it runs. ErrPoolNotFound, ErrPoolDeleted and
+// ErrGrantNotFound do not: a repeat can get them if an earlier copy took effect before its pool's deletion.
+// ErrPoolClosed is not saved, so a delayed copy can be granted once the pool opens.
+var permanentRefusals = []*Error{
+	ErrSoldOut, ErrCancelled, ErrExpired, ErrReleased, ErrConfirmed, ErrHeld, ErrIDConflict, ErrReleaseExceedsGrant, ErrPoolExists, ErrPoolInUse,
+}
 
 // isPermanentRefusal reports whether problem proves that no copy of a write took or can take effect. ErrInvalidRequest
 // does only if a shard has saved it, since an intermediary may have corrupted the retry.

@@ -53,9 +53,9 @@ func TestRefusalAfterAnUndecidedAttemptIsUnknownUnlessPermanent(t *testing.T) {
 		first, afterTimeout error
 	}{
 		"Grant without a pool":        {callGrant, protocol.CodePoolNotFound, client.ErrPoolNotFound, client.ErrUnavailable},
-		"Grant with a conflict":       {callGrant, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrUnavailable},
-		"Release with a conflict":     {callRelease, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrUnavailable},
-		"AdjustPool with a conflict":  {callAdjustPool, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrUnavailable},
+		"Grant with a conflict":       {callGrant, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrIDConflict},
+		"Release with a conflict":     {callRelease, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrIDConflict},
+		"AdjustPool with a conflict":  {callAdjustPool, protocol.CodeIDConflict, client.ErrIDConflict, client.ErrIDConflict},
 		"CreatePool of another limit": {callCreatePool, protocol.CodePoolExists, client.ErrPoolExists, client.ErrPoolExists},
 		"CreatePool, since deleted":   {callCreatePool, protocol.CodePoolDeleted, client.ErrPoolDeleted, client.ErrUnavailable},
 		"Grant sold out":              {callGrant, protocol.CodeSoldOut, client.ErrSoldOut, client.ErrSoldOut},

@@ -14,7 +14,7 @@ import (
 
 const (
 	defaultDevDirectory = "escrowd-dev"
-	eventRetentionUsage = "how long a deleted pool keeps its events and its space"
+	eventRetentionUsage = "how long a deleted pool keeps its events, its ids and its space; at least 10m"
 )
 
 func newDevCommand() *cobra.Command {

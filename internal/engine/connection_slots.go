@@ -20,7 +20,7 @@ func (engine *Engine) SetConnectionLimit(connectionLimit int) {
 
 // SubmitOnConnection is Submit for a request that occupies connection.
 func (engine *Engine) SubmitOnConnection(now Time, token uint64, request *protocol.Request, connection *Connection) {
-	engine.setTime(now)
+	engine.now = now
 	engine.router.startCallWithOptions(token, request, callOptions{connection: connection})
 }
 

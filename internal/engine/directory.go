@@ -26,10 +26,8 @@ type route struct {
 	isHalted   bool
 	// promptCallStart is the start of the newest forwarded call whose response took less than timing.CallResendInterval.
 	promptCallStart time.Duration
-	// These are from the last protocol.CodeStaleCall.
-	closedRefusalCount, deletionTick uint64
-	// tickBeforeStall is deletionTick at the start of this process's last stall.
-	tickBeforeStall uint64
+	// closedRefusalCount is from the last protocol.CodeStaleCall.
+	closedRefusalCount uint64
 	// admission limits pendingCount, the number of calls with an id that this node has at the shard.
 	pendingCount int
 	admission    admission

@@ -133,7 +133,7 @@ func (engine *Engine) GetReplicaManager() *shard.ReplicaManager { return engine.
 
 // Submit starts a request. Config.Respond is called with the token exactly once.
 func (engine *Engine) Submit(now Time, token uint64, request *protocol.Request) {
-	engine.setTime(now)
+	engine.now = now
 	engine.router.startCall(token, request)
 }
 
@@ -145,7 +145,7 @@ func (engine *Engine) GetAdmissionLimit() int {
 
 // Receive handles a packet. The engine keeps its strings and pointers, but not its slices.
 func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.Packet) {
-	engine.setTime(now)
+	engine.now = now
 	if !engine.admitLayout(from, packet) || !engine.versionGate.admitVersion(packet.ClusterVersion) || !engine.admitRecoveries(from, packet) {
 		return
 	}
@@ -225,7 +225,7 @@ func (engine *Engine) makeResponder(shard topology.ShardID, caller allocator.Cal
 
 // Advance does all the work that is due and sends the resulting packets. An error is fatal.
 func (engine *Engine) Advance(now Time) error {
-	engine.setTime(now)
+	engine.now = now
 	if err := engine.advanceReplicas(); err != nil {
 		return err
 	}

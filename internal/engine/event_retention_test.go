@@ -47,7 +47,7 @@ func TestEventsOfADeletedPoolLastForTheRetention(t *testing.T) {
 	}
 	for _, pool := range []string{"first", "second"} {
 		node.execute(protocol.Request{Operation: protocol.OperationCreatePool, Pool: pool, Quantity: 1})
-		node.execute(protocol.Request{Operation: protocol.OperationGrant, ID: "reused", Pool: pool, Quantity: 1})
+		node.execute(protocol.Request{Operation: protocol.OperationGrant, ID: pool, Pool: pool, Quantity: 1})
 		node.execute(protocol.Request{Operation: protocol.OperationDeletePool, Pool: pool, Query: &protocol.Query{Force: true}})
 		node.advanceTime(retention * 4 / 10)
 	}

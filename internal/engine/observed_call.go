@@ -18,7 +18,7 @@ type callOptions struct {
 // SubmitObserved is Submit for the request at index in submission, with its timeout. It reports the request's
 // progress to the observer, and leaves ObserveResponse to Config.Respond.
 func (engine *Engine) SubmitObserved(now Time, token uint64, submission *protocol.Submission, index int) {
-	engine.setTime(now)
+	engine.now = now
 	engine.router.startCallWithOptions(token, &submission.Requests[index], callOptions{timeout: submission.Timeouts[index], observer: submission.Observer, index: index})
 }
 

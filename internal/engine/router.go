@@ -63,8 +63,6 @@ type call struct {
 	// isStale is set from a protocol.CodeStaleCall until the next send. staleCount counts those responses.
 	isStale    bool
 	staleCount uint8
-	// deletionTick changes only with id: an earlier copy may have been executed before a later tick.
-	deletionTick uint64
 	// isDetached is set once the caller has had its response: see abandonCall.
 	isDetached bool
 }
@@ -89,7 +87,6 @@ type router struct {
 	// standbyRequests are from other sites, oldest first.
 	standbyRequests []standbyRequest
 	detached        detachedCalls
-	backlog         stallBacklog
 }
 
 func newRouter(engine *Engine) *router {
@@ -158,7 +155,6 @@ func (router *router) startCallWithOptions(token uint64, request *protocol.Reque
 		router.calls = append(router.calls, call{})
 	}
 	router.calls[slot] = call{id: router.takeCallID(slot), token: token, request: *request, options: options, route: home, home: home, isMeasured: isMeasured, startedAt: now}
-	router.calls[slot].deletionTick = router.backlog.selectDeletionTick(&router.calls[slot])
 	if request.IsRemote {
 		router.calls[slot].id |= remoteCallFlag
 	}
@@ -227,7 +223,7 @@ func (router *router) sendCall(current *call) {
 
 func (current *call) makeForwardedRequest(isStandby bool) protocol.ForwardedRequest {
 	forwarded := protocol.ForwardedRequest{CallID: current.id, Shard: current.route.shard, Request: current.request, IsStandby: isStandby}
-	forwarded.Request.NextRefusalNumber, forwarded.Request.NextDeletionTick = current.route.closedRefusalCount+1, current.deletionTick+1
+	forwarded.Request.NextRefusalNumber = current.route.closedRefusalCount + 1
 	return forwarded
 }
 
@@ -259,7 +255,8 @@ func (router *router) completeCall(id uint64, response *protocol.Response) {
 	case response == nil:
 		current.state = callUnsent
 	case response.Code == protocol.CodeStaleCall:
-		router.handleStaleResponse(current, response)
+		current.isStale, current.route.closedRefusalCount = true, response.ClosedRefusalCount
+		router.markReady(current)
 	case isRaise(&current.request):
 		router.advanceRaise(current, response)
 	case isChildCreation(&current.request):

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"maps"
 	"testing"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -30,31 +29,5 @@ func TestRouterLeavesTheWatermarkOfAnEarlierProcess(t *testing.T) {
 			engine.router.completeCall(callIDs[index-1], &protocol.Response{Code: protocol.CodePoolClosed})
 		}
 		engine.router.completeCall(callIDs[index], &protocol.Response{Code: protocol.CodeStaleCall})
-	}
-}
-
-// The first copy may have been executed before the deletion that another call's response has reported.
-func TestCopiesOfACallKeepTheirDeletionTick(t *testing.T) {
-	engine, _ := newRefusalCounter(t)
-	var sent []protocol.ForwardedRequest
-	engine.config.Send = func(_ topology.NodeID, packet *protocol.Packet) { sent = append(sent, packet.Requests...) }
-	submitCancel := func(id string) {
-		engine.Submit(Time{}, healthyToken, &protocol.Request{Operation: protocol.OperationCancel, ID: id})
-		if err := engine.Advance(Time{}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	submitCancel("@fra/1:resent")
-	submitCancel("@fra/1:stale")
-	engine.router.completeCall(sent[1].CallID, &protocol.Response{Code: protocol.CodeStaleCall, DeletionTick: 7})
-	engine.router.resendCalls(sent[0].Shard)
-	sent = nil
-	submitCancel("@fra/1:new")
-	ticks := map[string]uint64{}
-	for _, forwarded := range sent {
-		ticks[forwarded.Request.ID] = forwarded.Request.NextDeletionTick
-	}
-	if expected := map[string]uint64{"@fra/1:resent": 1, "@fra/1:stale": 8, "@fra/1:new": 8}; !maps.Equal(ticks, expected) {
-		t.Errorf("ticks=%v, expected %v", ticks, expected)
 	}
 }

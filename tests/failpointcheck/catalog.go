@@ -90,6 +90,7 @@ var failpoints = []entry{
 	{"lease_for_other_term_accepted", "escrow/lease", "TestOnlyTheNewestGrantForThisInputIsUsed"},
 	{"lease_timed_from_receipt", "escrow/lease", "TestDelayedLeaseExpiresFirstAtAHolderWithASlowClock"},
 	{"no_drift_margin", "escrow/lease", "TestDelayedLeaseExpiresFirstAtAHolderWithASlowClock"},
+	{"deletion_frees_ids", "escrow/allocator", "TestIDOfADeletedOrderIsReservedForEveryKindOfRequest"},
 	{"instant_lease_reused", "escrow/lease", "TestInstantLeaseRefusesOnlyEarlierRequests"},
 	{"broker_acks_before_its_holders", "escrow/lease", "TestBrokerAcksAFloorAfterItsMembersHaveAckedNewBounds"},
 

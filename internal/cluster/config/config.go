@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -129,6 +130,9 @@ func (document *fileDocument) buildCluster() (*topology.Cluster, error) {
 	retention, err := time.ParseDuration(document.EventRetention)
 	if err != nil {
 		return nil, fmt.Errorf(`event_retention=%q must be a duration in h, m or s, such as "48h"`, document.EventRetention)
+	}
+	if retention >= 0 { // Validate rejects a negative one.
+		retention = max(retention, timing.MinEventRetention)
 	}
 	cluster := &topology.Cluster{ID: document.ClusterID, ReplicaCount: document.Replicas, SharedNames: document.SharedNames, EventRetention: retention}
 	for siteIndex, siteEntry := range document.Sites {

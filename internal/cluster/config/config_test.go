@@ -196,3 +196,12 @@ func FuzzParseFile(f *testing.F) {
 		}
 	})
 }
+
+func TestEventRetentionIsAtLeastTenMinutes(t *testing.T) {
+	for setting, expected := range map[string]time.Duration{"0s": 10 * time.Minute, "599s": 10 * time.Minute, "11m": 11 * time.Minute} {
+		file, err := loadText(t, "event_retention = '"+setting+"'\n"+validText)
+		if err != nil || file.Cluster.EventRetention != expected {
+			t.Errorf("setting=%s: file=%+v err=%v, expected EventRetention=%v", setting, file, err, expected)
+		}
+	}
+}

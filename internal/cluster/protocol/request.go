@@ -81,9 +81,6 @@ type Request struct {
 	// DetachedAge is 0 unless the caller already has a retryable response. It is then the time from the router's receipt to the sending of
 	// this copy. It is no part of the request's identity.
 	DetachedAge time.Duration
-	// NextDeletionTick is 1 + the last Response.DeletionTick that the router had when it chose the call id, or 0 if this copy
-	// is not forwarded. It is no part of the request's identity.
-	NextDeletionTick uint64
 }
 
 // GrantScope restricts what only an id's home knows. An empty field restricts nothing.
@@ -268,8 +265,6 @@ type Response struct {
 	ClosedRefusalCount uint64
 	// ClaimedAfterRecovery numbers a recovery before which no home had Claim, or is 0.
 	ClaimedAfterRecovery uint32
-	// DeletionTick is set with CodeStaleCall: see "Freed ids" in spec/adjustments.md.
-	DeletionTick uint64
 }
 
 // Routing holds hints on where new ids should go in the deciding site. See package affinity.

@@ -1926,8 +1926,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint8(o, uint8(z.Operation))
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Pool)
@@ -1968,7 +1968,6 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ReceivedAtMillis)
 	o = msgp.AppendUint64(o, z.NextRefusalNumber)
 	o = msgp.AppendDuration(o, z.DetachedAge)
-	o = msgp.AppendUint64(o, z.NextDeletionTick)
 	return
 }
 
@@ -2180,14 +2179,6 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.NextDeletionTick, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "NextDeletionTick")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2219,15 +2210,15 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Scope.PoolPrefix) + msgp.StringPrefixSize + len(z.Scope.Channel) + msgp.BoolSize
 	}
-	s += msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize + msgp.Uint64Size
+	s += msgp.Int64Size + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Code))
 	o = msgp.AppendBool(o, z.Replayed)
 	// array header, size 2
@@ -2254,7 +2245,6 @@ func (z *Response) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.ClaimRecoveryNumber)
 	o = msgp.AppendUint64(o, z.ClosedRefusalCount)
 	o = msgp.AppendUint32(o, z.ClaimedAfterRecovery)
-	o = msgp.AppendUint64(o, z.DeletionTick)
 	return
 }
 
@@ -2400,14 +2390,6 @@ func (z *Response) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.DeletionTick, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "DeletionTick")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2428,7 +2410,7 @@ func (z *Response) Msgsize() (s int) {
 	} else {
 		s += z.Report.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size
+	s += msgp.Uint8Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

@@ -28,6 +28,9 @@ const (
 	DetachedCallTimeout = 2 * time.Minute
 )
 
+// MinEventRetention is the least time for which a deleted pool reserves its ids. No delayed call is assumed to outlast it.
+const MinEventRetention = 10 * time.Minute
+
 // These repair lost messages.
 const (
 	// FirstProbeDelay is the time without a response after which a node queries a shard's leader.
@@ -100,6 +103,7 @@ func Validate() error {
 		RequireBelow(MaxProgressTime, ShardCallTimeout, "a call that arrives at a heal would time out"),
 		RequireBelow(ShardCallTimeout+SiteRoundTrip, NodeCallTimeout, "the shard's response, which names the cause, would be lost"),
 		RequireBelow(FirstContactTimeout, NodeCallTimeout, "the first call to a cut-off site would time out"),
+		RequireBelow(2*DetachedCallTimeout, MinEventRetention, "a confirm that waits at its router and then at its shard could reach its id's next order"),
 		RequireBelow(NodeCallTimeout, ProxyCallTimeout, "the node's response, which names the cause, would be lost"),
 	)
 }

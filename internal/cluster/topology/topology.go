@@ -49,7 +49,7 @@ type Cluster struct {
 	Sites []Site
 	// SharedNames are the DNS names and IP addresses that lead to any node, such as a load balancer's.
 	SharedNames []string
-	// EventRetention is how long a deleted pool's events stay readable, and its records use space.
+	// EventRetention is how long a deleted pool's events stay readable, its ids stay reserved, and its records use space.
 	EventRetention time.Duration
 	// Recoveries only grows.
 	Recoveries []Recovery

@@ -66,7 +66,7 @@ func (editor *grantEditor) startAmendment(current *call, record *ledger.Record) 
 	}
 	current.amendment = &amendment{Amendment: plan, expiresAt: deadline.Never, apply: editor.applyAmendment}
 	if record.State == protocol.StateHeld {
-		current.amendment.expiresAt = editor.now.Monotonic + editor.getTimeToExpiry(current.request.ID, record)
+		current.amendment.expiresAt = editor.now.Monotonic + editor.getTimeToExpiry(record)
 	}
 	editor.releaser.decider.acquireCart(current, plan.ListAdditions())
 }

@@ -83,19 +83,13 @@ func (calls *callTable) failForPool(current *call, pool *pool, code protocol.Cod
 }
 
 // admitCall reports whether a call may run now. Otherwise it has blocked the call behind the owner of its id, refused it as
-// stale or outside its scope, or repeated the result of an earlier copy or attempt.
+// outside its scope, or repeated the result of an earlier copy or attempt.
 func (calls *callTable) admitCall(current *call) bool {
 	if calls.ledger.IsFrozen() && calls.deferUntilSettled(current) {
 		return false
 	}
 	if owner := calls.parkedByID[current.request.ID]; owner != nil {
 		calls.addBlockedCall(owner, current)
-		return false
-	}
-	if current.request.DetachedAge != 0 && !calls.admitDetachedCall(current) || !calls.admitAfterWait(current) {
-		return false
-	}
-	if mayActOnFreedID(&current.request) && !calls.admitAfterDeletions(current) {
 		return false
 	}
 	if current.request.Scope != nil && !calls.admitScope(current) {

@@ -39,16 +39,7 @@ func (leader *leader) makeDeadlineMillis(ttlMillis int64) int64 {
 }
 
 // getTimeToExpiry is not positive once a hold is due.
-func (leader *leader) getTimeToExpiry(id string, record *ledger.Record) time.Duration {
-	remaining := leader.getTimeToGraceEnd(record)
-	if awaitedUntil := leader.staleWrites[id].awaitedUntil; awaitedUntil != 0 {
-		return max(remaining, awaitedUntil-leader.now.Monotonic)
-	}
-	return remaining
-}
-
-// getTimeToGraceEnd is getTimeToExpiry without the wait for the repeat of a stale call.
-func (leader *leader) getTimeToGraceEnd(record *ledger.Record) time.Duration {
+func (leader *leader) getTimeToExpiry(record *ledger.Record) time.Duration {
 	if remainingGrace, isCovered := leader.getRemainingGrace(record); isCovered {
 		return max(leader.getTimeToDeadline(record), remainingGrace)
 	}
@@ -64,7 +55,7 @@ func (leader *leader) getTimeToDeadline(record *ledger.Record) time.Duration {
 
 // isOverdueFor reports whether record is a hold that was due when the call arrived. The call may have waited since.
 func (leader *leader) isOverdueFor(current *call, record *ledger.Record) bool {
-	return record.State == protocol.StateHeld && leader.now.Monotonic+leader.getTimeToExpiry(current.request.ID, record) <= current.arrivedAt
+	return record.State == protocol.StateHeld && leader.now.Monotonic+leader.getTimeToExpiry(record) <= current.arrivedAt
 }
 
 func (expiries *expiryScheduler) saveClock() {

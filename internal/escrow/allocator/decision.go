@@ -23,9 +23,11 @@ type decider struct {
 // executeDecision gives a grant or adjustment id its one outcome, or replays it. A replay reports the current state, so it
 // does nothing and returns true if the id's hold must expire first.
 func (decider *decider) executeDecision(current *call) (isOverdue bool) {
-	record, found, err := decider.ledger.GetRecord(current.request.ID)
+	record, found, isReserved, err := decider.ledger.FindOutcome(current.request.ID)
 	switch {
 	case decider.recordError(err):
+	case isReserved && !decider.areAllPoolsDeleted(&current.request): // Any other request gets CodePoolNotFound, or is a replay.
+		decider.calls.completeWithCode(current, protocol.CodeIDConflict)
 	case found && decider.isOverdueFor(current, &record) && !decider.isIDFrozen(current.request.ID):
 		return true
 	case found:
@@ -46,7 +48,7 @@ func (decider *decider) decideNewID(current *call) {
 		return
 	}
 	if current.isIDClosed && request.Operation == protocol.OperationGrant && !decider.areAllPoolsDeleted(request) {
-		record := ledger.Record{Outcome: protocol.OutcomeCancelled, Version: ledger.FirstVersion}
+		record := ledger.NewCancelledRecord(false)
 		decider.ledger.PutRecord(request.ID, &record)
 		decider.completeDecision(current, &record, false)
 		return

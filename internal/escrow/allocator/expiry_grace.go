@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
@@ -69,9 +68,6 @@ func (leader *leader) getRemainingGrace(record *ledger.Record) (remaining time.D
 
 // isLateDuringGrace reports whether a confirm or an extension would succeed only because of the grace period, which is not meant for it.
 func (leader *leader) isLateDuringGrace(current *call, record *ledger.Record) bool {
-	if awaitedUntil := leader.staleWrites[current.request.ID].awaitedUntil; awaitedUntil != 0 && current.arrivedAt < awaitedUntil {
-		return false // It may be a caller's repeat of the timely call that was stale.
-	}
 	receivedAtMillis := cmp.Or(current.request.ReceivedAtMillis, leader.now.WallMillis) // An earlier release sends none.
 	lateness := time.Duration(receivedAtMillis-record.GetExpiryMillis()) * time.Millisecond
 	return current.request.Operation.PreventsExpiry() && lateness >= timing.MaxFailoverTime && leader.now.Monotonic+leader.getTimeToDeadline(record) <= current.arrivedAt
@@ -80,20 +76,4 @@ func (leader *leader) isLateDuringGrace(current *call, record *ledger.Record) bo
 // getAgeSinceReceipt includes the time that a detached call has spent at its router.
 func (leader *leader) getAgeSinceReceipt(current *call) time.Duration {
 	return current.request.DetachedAge + leader.now.Monotonic - current.arrivedAt
-}
-
-// admitDetachedCall reports whether the call's id is a hold from before its receipt. If not, it ends the call without an effect, because
-// a deletion may have freed the id since. The age covers a router whose wall clock is ahead, and the stamp a copy that was delayed.
-func (calls *callTable) admitDetachedCall(current *call) bool {
-	request := &current.request
-	record, _, err := calls.ledger.GetRecord(request.ID)
-	if calls.recordError(err) {
-		return false
-	}
-	receivedAtMillis := min(request.ReceivedAtMillis, calls.now.WallMillis-calls.getAgeSinceReceipt(current).Milliseconds())
-	if record.State != protocol.StateHeld || record.ExpiresAtMillis-record.TTLMillis > receivedAtMillis {
-		calls.completeWithCode(current, protocol.CodeTimeout)
-		return false
-	}
-	return true
 }

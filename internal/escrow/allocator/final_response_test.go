@@ -141,29 +141,12 @@ func TestResultOfAnEarlierGrantIsNotReplayedForAReusedID(t *testing.T) {
 		shard.createPools(10, "old", "new")
 		shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationGrant, ID: "order", Pool: "old", Quantity: 2})
 		shard.expectCode(protocol.CodeOK, release)
-		shard.deletePool("old")
+		shard.freePool("old")
 		shard.deliverCopy(Caller{}, makeChoice("order", quantity, "old", "new"))
 		shard.execute(release)
 		if shard.runIterations(3); shard.lastResponse.Replayed || shard.lastResponse.Released != int64(expectedUnits) {
 			t.Errorf("quantity=%d: response=%+v, expected a new release of units=%d", quantity, shard.lastResponse, expectedUnits)
 		}
-	}
-}
-
-func TestRefusedWriteKeepsItsIDClosedAfterADeletion(t *testing.T) {
-	for _, request := range []protocol.Request{
-		{Operation: protocol.OperationConfirm, ID: "order"},
-		{Operation: protocol.OperationExtend, ID: "order", ReleaseID: "payment", TTLMillis: 1000},
-		makeAmendment("order", "extra", protocol.Item{Pool: "new", Quantity: 1}),
-	} {
-		shard := newSingleShard(t)
-		shard.createPools(10, "old", "new")
-		shard.expectCode(protocol.CodeOK, makeCart("order", 1, "old"))
-		shard.runIterations(1000)
-		shard.expectCode(protocol.CodeExpired, request)
-		shard.deletePool("old")
-		shard.compactRecords()
-		shard.expectCode(protocol.CodeCancelled, makeCart("order", hourMillis, "new"))
 	}
 }
 
@@ -198,8 +181,7 @@ func TestResultIsFreedWithItsPoolUnlessAnExchangeCouldFollow(t *testing.T) {
 		shard.createPools(10, testPool)
 		shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationGrant, ID: "order", Pool: testPool, Quantity: 2})
 		shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationRelease, ID: "order", Quantity: test.quantity})
-		shard.deletePool(testPool)
-		shard.runIterations(5)
+		shard.freePool(testPool)
 		shard.compactRecords()
 		keys := slices.DeleteFunc(slices.Collect(maps.Keys(shard.records)), func(key string) bool { return !strings.Contains(key, "order") })
 		if len(keys) != test.expectedCount {
@@ -213,7 +195,7 @@ func TestRefusedConditionalCancelEndsWithItsPool(t *testing.T) {
 	shard.createPools(10, "old", "new")
 	shard.expectCode(protocol.CodeOK, makeCart("order", 0, "old"))
 	shard.expectCode(protocol.CodeConfirmed, cancel)
-	shard.deletePool("old")
+	shard.freePool("old")
 	shard.expectCode(protocol.CodeCancelled, makeCart("order", hourMillis, "new"))
 	shard.expectCode(protocol.CodeOK, cancel)
 }

@@ -18,7 +18,7 @@ type grantEditor struct {
 // executeOnGrant runs an operation on an id that should already have an outcome.
 func (editor *grantEditor) executeOnGrant(current *call) {
 	id, operation := current.request.ID, current.request.Operation
-	record, found, err := editor.ledger.GetRecord(id)
+	record, found, isReserved, err := editor.ledger.FindOutcome(id)
 	if editor.recordError(err) {
 		return
 	}
@@ -28,7 +28,7 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 		editor.calls.completeWithCode(current, protocol.CodeUnsafeName)
 	case !found && current.isWriteWithID() && editor.rejectIfSpaceIsLow(current, protocol.SpaceRefusesIDs):
 	case !found && operation == protocol.OperationCancel:
-		record.Outcome, record.Version = protocol.OutcomeCancelled, ledger.FirstVersion
+		record = ledger.NewCancelledRecord(isReserved)
 		editor.executeCancel(current, &record)
 	case record.IsAdjustment && operation == protocol.OperationCancel:
 		editor.calls.completeWithCode(current, protocol.CodeIDConflict)
@@ -38,7 +38,7 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 	case !found || record.IsAdjustment:
 		editor.calls.completeWithCode(current, protocol.CodeGrantNotFound)
 	case operation == protocol.OperationExpire:
-		if remaining := editor.getTimeToExpiry(id, &record); remaining <= 0 {
+		if remaining := editor.getTimeToExpiry(&record); remaining <= 0 {
 			editor.releaser.releaseUnits(current, &record, record.Remaining)
 		} else if record.DeadlineMillis == 0 {
 			editor.ledger.SaveDeadline(id, &record)

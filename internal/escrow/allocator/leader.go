@@ -32,7 +32,6 @@ type leader struct {
 	termStartedAt  time.Duration
 	graces         []expiryGrace
 	closedRefusals closedRefusals
-	staleWrites    map[string]staleWrite
 	// postponedExpiries holds the ids that ledger.PopDueHold has returned before they were due.
 	postponedExpiries deadline.Queue[string]
 	// ownIDPrefix starts the ids that no predecessor can have decided.
@@ -51,8 +50,6 @@ func newLeader(now Time, config Config, loaded *ledger.Ledger) *leader {
 		leases: lease.NewLeader(now.Monotonic, config.Cluster, outbox, shard, config.Log.GetTerm()),
 	}
 	created.closedRefusals = closedRefusals{lastNumbers: map[saleKey]uint64{}, minNumber: loaded.GetClosedRefusalCount()}
-	created.staleWrites = map[string]staleWrite{}
-	loaded.StartDeletionClock(config.Cluster.GetRecoveryNumber(shard))
 	created.prover = proof.NewProver(created.tree, created.leases)
 	created.calls = &callTable{leader: created, parkedByID: map[string]*call{}, slots: newParkingSlots()}
 	created.loader = &recordLoader{leader: created, callsByID: map[string][]*call{}}

@@ -20,6 +20,7 @@ const testPool = "show"
 // singleShard is a cluster of one shard. It is its allocator's Log, which commits at once unless
 // isStalled is set, and Network.
 type singleShard struct {
+	eventRetention time.Duration
 	t              testing.TB
 	allocator      *Allocator
 	now            Time
@@ -160,7 +161,7 @@ func newSingleShard(t testing.TB) *singleShard {
 func (shard *singleShard) startLeader() {
 	shard.term++
 	shard.envelopes = nil
-	shard.startAllocator(&topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 1}}}, shard)
+	shard.startAllocator(&topology.Cluster{ReplicaCount: 1, Sites: []topology.Site{{Name: "fra", ShardCount: 1}}, EventRetention: shard.eventRetention}, shard)
 }
 
 // startAllocator takes shard itself as host, or a type that embeds it.

@@ -206,22 +206,6 @@ func (calls *callTable) isTimelyCompletion(blocked *call, record *ledger.Record)
 		!calls.isOverdueFor(blocked, record) && !calls.isLateDuringGrace(blocked, record) && calls.getAgeSinceReceipt(blocked) < timing.DetachedCallTimeout
 }
 
-// admitAfterWait ends a confirm or an extension without an effect if it has outlasted its router's timeout, and its id is no hold.
-// It would close an id that a deletion has freed, since a call of the leader's own node is never stale.
-func (calls *callTable) admitAfterWait(current *call) bool {
-	if !current.request.Operation.PreventsExpiry() || calls.now.Monotonic-current.arrivedAt < timing.NodeCallTimeout {
-		return true
-	}
-	record, _, err := calls.ledger.GetRecord(current.request.ID)
-	if calls.recordError(err) {
-		return false
-	}
-	if record.State != protocol.StateHeld {
-		calls.completeWithCode(current, protocol.CodeTimeout)
-	}
-	return record.State == protocol.StateHeld
-}
-
 // reportParkedCalls tells routers which pools their slow calls wait for. The timers of those pools drive it.
 func (calls *callTable) reportParkedCalls() {
 	for len(calls.unreportedCalls) > 0 {

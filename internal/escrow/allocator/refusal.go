@@ -49,24 +49,13 @@ func isRevocableByAmendment(code protocol.Code) bool {
 	return code == protocol.CodeReleaseExceedsGrant || code == protocol.CodePoolNotInGrant
 }
 
-// isSavedWithGrant reports whether a refusal is part of a grant's records, which the deletion of its pools drops.
-func isSavedWithGrant(operation protocol.Operation, code protocol.Code) bool {
-	switch code {
-	case protocol.CodeSoldOut, protocol.CodeCancelled, protocol.CodeExpired, protocol.CodeReleased, protocol.CodeHeld, protocol.CodeConfirmed:
-		return operation != protocol.OperationCancel
-	default:
-		return false
-	}
-}
-
 // saveRefusal keeps every later copy of a call from contradicting its refusal. Without the space for that, it replaces response.
 func (calls *callTable) saveRefusal(current *call, response *protocol.Response) {
 	result := ledger.Result{Code: response.Code, Pool: response.Grant.Pool}
 	switch {
 	case result.Code == protocol.CodePoolClosed || result.Code == protocol.CodeTooManySaleCalls:
 		calls.ledger.RaiseCallWatermark(current.caller)
-	case isSavedWithGrant(current.request.Operation, result.Code):
-		calls.ledger.CloseID(&current.request)
+	case result.Code == protocol.CodeConfirmed && current.request.Operation != protocol.OperationCancel: // The grant's records have it.
 	case response.Replayed || !isRevocable(result.Code) && !isRevocableByAmendment(result.Code) && result.Code != protocol.CodeConfirmed:
 	case calls.ledger.GetResult(current.caller).Code != 0: // The code is for the copies of this call alone.
 	case !current.isWriteWithID():
@@ -83,13 +72,7 @@ func (calls *callTable) saveRefusal(current *call, response *protocol.Response) 
 func (calls *callTable) rejectStaleCall(current *call, channel string) bool {
 	isStale := !current.isRestarted && (calls.ledger.IsBelowCallWatermark(current.caller) || calls.mayPrecedeClosedRefusal(&current.request, channel))
 	if isStale {
-		calls.completeAsStale(current)
+		calls.completeCall(current, &protocol.Response{Code: protocol.CodeStaleCall, ClosedRefusalCount: calls.ledger.GetClosedRefusalCount()})
 	}
 	return isStale
-}
-
-func (calls *callTable) completeAsStale(current *call) {
-	calls.completeCall(current, &protocol.Response{
-		Code: protocol.CodeStaleCall, ClosedRefusalCount: calls.ledger.GetClosedRefusalCount(), DeletionTick: calls.ledger.GetDeletionTick(),
-	})
 }

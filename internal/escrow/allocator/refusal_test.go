@@ -37,6 +37,12 @@ func (shard *singleShard) deletePool(pool string) {
 	shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationDeletePool, Pool: pool, Query: &protocol.Query{Force: true}})
 }
 
+// freePool deletes a pool, and waits for the end of a retention of 0.
+func (shard *singleShard) freePool(pool string) {
+	shard.deletePool(pool)
+	shard.runIterations(5)
+}
+
 // compactRecords drops what a compaction may drop, and starts a new term.
 func (shard *singleShard) compactRecords() {
 	filter := ledger.Retention{}.NewFilter(shard.rows)
@@ -89,7 +95,7 @@ func TestIDWithARefusedReleaseIsNotReusedAfterADeletion(t *testing.T) {
 	shard.createPools(10, testPool, "next")
 	shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationGrant, ID: "order", Pool: testPool, Quantity: 1})
 	shard.expectCode(protocol.CodeReleaseExceedsGrant, protocol.Request{Operation: protocol.OperationRelease, ID: "order", Quantity: 2})
-	shard.deletePool(testPool)
+	shard.freePool(testPool)
 	shard.compactRecords()
 	shard.expectCode(protocol.CodeCancelled, protocol.Request{Operation: protocol.OperationGrant, ID: "order", Pool: "next", Quantity: 2})
 }

@@ -14,9 +14,6 @@ import (
 
 // SetDeleted leaves the permanent tombstone. The pool's records read as absent from now on.
 func (pool *Pool) SetDeleted(isDeleting bool) {
-	if !pool.row.IsDeleted {
-		pool.ledger.tickForTombstone()
-	}
 	if !pool.row.IsDeleted || pool.row.IsDeleting != isDeleting {
 		row := pool.editRow()
 		row.IsDeleted, row.IsDeleting, row.NeedsOverdraft = true, isDeleting, false

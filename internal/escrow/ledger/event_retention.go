@@ -5,12 +5,13 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
-// A deleted pool's records read as absent at once, but the feed and compaction keep them until the pool is freed. Pools
-// are freed in the order of their purges, so one counter says which are.
+// A deleted pool's records read as absent at once, but they stay in the feed and reserve their ids until the pool is freed.
+// Pools are freed in the order of their purges, so one counter says which are.
 
 // retainEvents follows the purge of a pool. Only a reader that reaches its record after the pool was freed gets that event.
 func (pool *Pool) retainEvents() {
@@ -44,6 +45,17 @@ func (ledger *Ledger) FreeOldestPool() {
 	ledger.putDeletionRow()
 }
 
+// isFreed takes a DeletionRow.FreedGeneration.
+func (row *PoolRow) isFreed(freedGeneration uint64) bool {
+	return row.IsPurged && row.PurgeGeneration <= freedGeneration
+}
+
+// isPoolFreed may read the committed row, since only a committed purge is freed.
+func (ledger *Ledger) isPoolFreed(name []byte) bool {
+	row := readPoolRow(ledger.rows, string(name))
+	return row.isFreed(ledger.deletions.FreedGeneration) || failpoint.IsEnabled("deletion_frees_ids")
+}
+
 func getRetentionRowKey(generation uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(retentionRowPrefix), generation))
 }
@@ -63,7 +75,7 @@ func newFreedPools(rows *rowtable.Table) *freedPools {
 	generation := readDeletionRow(rows).FreedGeneration
 	return &freedPools{byName: map[string]knownPool{}, isPoolFreed: func(name string) bool {
 		row := readPoolRow(rows, name)
-		return row.IsPurged && row.PurgeGeneration <= generation
+		return row.isFreed(generation)
 	}}
 }
 

@@ -193,7 +193,7 @@ type DeletionRow struct {
 	HasStaleHolds bool
 	// FreedGeneration counts the purged pools whose event retention has ended.
 	FreedGeneration uint64
-	// Tick is the reading of the deletion clock, and TombstoneTick its reading at the last tombstone.
+	// These are unused since cluster version 10.
 	Tick, TombstoneTick uint64
 }
 
@@ -319,6 +319,8 @@ type Order struct {
 	AssumedSaleNumber uint32
 	// ClaimedAfterRecovery is as in protocol.Response. A raise has an Order if that is not 0.
 	ClaimedAfterRecovery uint32
+	// ReplacesDeletedOrder is set if a cancel has overwritten the record that reserved the id.
+	ReplacesDeletedOrder bool
 }
 
 // PartialReturn is an unfinished amendment, or an unfinished release from an item that has a parent. A new incarnation has no

@@ -1573,8 +1573,8 @@ func (z LogStart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBool(o, z.IsSingle)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ParentNumbers)))
 	for za0001 := range z.ParentNumbers {
@@ -1609,6 +1609,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.OmitsParents)
 	o = msgp.AppendUint32(o, z.AssumedSaleNumber)
 	o = msgp.AppendUint32(o, z.ClaimedAfterRecovery)
+	o = msgp.AppendBool(o, z.ReplacesDeletedOrder)
 	return
 }
 
@@ -1814,6 +1815,14 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReplacesDeletedOrder, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacesDeletedOrder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1834,7 +1843,7 @@ func (z *Order) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Return.Intent.Msgsize() + msgp.ArrayHeaderSize + (len(z.Return.ItemUnits) * (msgp.Int64Size))
 	}
-	s += msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
+	s += msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

@@ -11,14 +11,24 @@ func (ledger *Ledger) SetTime(wallMillis int64) { ledger.wallMillis = wallMillis
 
 // GetRecord returns the saved outcome of an id. An id whose pools are all deleted has none.
 func (ledger *Ledger) GetRecord(id string) (record Record, found bool, err error) {
+	record, found, _, err = ledger.FindOutcome(id)
+	return record, found, err
+}
+
+// FindOutcome is GetRecord that also reports whether the id belongs to an order of deleted pools, and must not be given
+// to another: see "Ids of deleted pools" in spec/adjustments.md.
+func (ledger *Ledger) FindOutcome(id string) (record Record, found, isReserved bool, err error) {
 	header, body, found, err := ledger.readRecord(id)
-	if found = found && len(body) > 0; found {
-		err = record.decode(&header, body)
+	if err != nil || len(body) == 0 {
+		return record, false, false, err
 	}
-	if record.IsCart() {
+	if !found {
+		return record, false, !isObsolete(id, &header, body, ledger.isPoolFreed), nil
+	}
+	if err = record.decode(&header, body); record.IsCart() {
 		ledger.subtractReturnedItems(id, &record)
 	}
-	return record, found, err
+	return record, true, record.getOrder().ReplacesDeletedOrder, err
 }
 
 func (record *Record) decode(header *recordHeader, body []byte) error {

@@ -21,8 +21,8 @@ func (ledger *Ledger) GetRefusal(request *protocol.Request) (refusal Result, isC
 }
 
 // SaveRefusal saves the result of a request that has none yet. It outlives every pool. The refusal of a write to a grant
-// therefore closes the id: if that is unused, or a deletion makes it so, it must never be granted, because the refused
-// write could not follow. A read error saves nothing, and the store commits nothing after one.
+// therefore closes the id: if that is unused, it must never be granted, because the refused write could not follow.
+// A read error saves nothing, and the store commits nothing after one.
 func (ledger *Ledger) SaveRefusal(request *protocol.Request, refusal Result) {
 	saved, _, err := ledger.GetRefusal(request)
 	marker, _, markerErr := ledger.getRefusalMarker(request.ID)
@@ -32,17 +32,6 @@ func (ledger *Ledger) SaveRefusal(request *protocol.Request, refusal Result) {
 	marker.isClosed = marker.isClosed || IsWriteToGrant(request)
 	ledger.putRefusalMarker(request.ID, marker)
 	ledger.store.PutRecord(GetRefusalKey(request), encodeResult(refusal))
-}
-
-// CloseID is SaveRefusal for a refusal that lasts only as long as its grant. It ignores a request that is no write to a grant.
-func (ledger *Ledger) CloseID(request *protocol.Request) {
-	if !IsWriteToGrant(request) {
-		return
-	}
-	if marker, _, err := ledger.getRefusalMarker(request.ID); err == nil && !marker.isClosed {
-		marker.isClosed = true
-		ledger.putRefusalMarker(request.ID, marker)
-	}
 }
 
 // IsWriteToGrant reports whether the request changes whichever grant has its id.

@@ -30,6 +30,15 @@ func NewChoiceRecord(request *protocol.Request, chosen protocol.Item) Record {
 	return Record{Pool: chosen.Pool, Quantity: chosen.Quantity, TTLMillis: request.TTLMillis, Reference: request.Reference, Channel: request.Channel, Order: order}
 }
 
+// NewCancelledRecord returns the record of an id that was closed without a grant. isReserved is that of FindOutcome.
+func NewCancelledRecord(isReserved bool) Record {
+	record := Record{Outcome: protocol.OutcomeCancelled, Version: FirstVersion}
+	if isReserved {
+		record.Order = &Order{ReplacesDeletedOrder: true}
+	}
+	return record
+}
+
 // IsChoice reports whether the id was requested as one.
 func (record *Record) IsChoice() bool { return record.getOrder().MinQuantity > 0 }
 

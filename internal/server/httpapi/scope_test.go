@@ -12,7 +12,7 @@ import (
 func TestScopeCoversEveryRequestField(t *testing.T) {
 	reviewed := []string{
 		"Operation", "ID", "Pool", "ReleaseID", "Quantity", "TTLMillis", "Query", "Cart", "IfHeld", "IsRemote", "Reference", "Channel", "Scope",
-		"ReceivedAtMillis", "NextRefusalNumber", "DetachedAge", "NextDeletionTick",
+		"ReceivedAtMillis", "NextRefusalNumber", "DetachedAge",
 	}
 	for field := range reflect.TypeFor[protocol.Request]().Fields() {
 		if !slices.Contains(reviewed, field.Name) {

@@ -17,7 +17,7 @@ func TestRefusalAfterAnUndecidedAttemptIsReportedAsATimeout(t *testing.T) {
 	}{
 		"pool_closed":     {"POST /v1/grants", `{"id":"a","pool":"show","quantity":1}`, protocol.CodePoolClosed, http.StatusLocked},
 		"grant_not_found": {"POST /v1/grants/a/confirm", "", protocol.CodeGrantNotFound, http.StatusNotFound},
-		"id_conflict":     {"POST /v1/pools/show/adjustments", `{"id":"a","delta":1}`, protocol.CodeIDConflict, http.StatusUnprocessableEntity},
+		"pool_not_found":  {"POST /v1/pools/show/adjustments", `{"id":"a","delta":1}`, protocol.CodePoolNotFound, http.StatusNotFound},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var hasTimedOut atomic.Bool

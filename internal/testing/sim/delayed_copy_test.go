@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -14,10 +15,11 @@ func (scenario *scenario) duplicateWithDelay() (removeFault func()) {
 	return scenario.AddLinkFault(LinkFault{From: scenario.ListSiteNodes(1), To: scenario.ListSiteNodes(0), DuplicateProbability: 1, MaxDelay: time.Minute})
 }
 
-// Each call is sent once and succeeds. Its second copy arrives after the deletion, before or after the id's next grant.
-func TestDelayedCopyHasNoEffectOnAFreedID(t *testing.T) {
+// Each call is sent once and succeeds. Its second copy arrives after the deletion, before or after another grant with its id.
+func TestDelayedCopyLeavesTheIDOfADeletedOrderReserved(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}}, 1000)
+		scenario.cluster.EventRetention = timing.MinEventRetention
 		home, router, hourMillis := topology.MakeShardID(0, 0), scenario.ListSiteNodes(1)[0], time.Hour.Milliseconds()
 		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: "old", Quantity: 1000})
 		writes := slices.Repeat([]protocol.Request{
@@ -30,9 +32,6 @@ func TestDelayedCopyHasNoEffectOnAFreedID(t *testing.T) {
 		}, 4)
 		grantHold := func(id, pool string) {
 			scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationGrant, ID: id, Pool: pool, Quantity: 2, TTLMillis: hourMillis})
-		}
-		readGrant := func(id string) protocol.Grant {
-			return scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationGetGrant, ID: id}).Response.Grant
 		}
 		removeFault := scenario.duplicateWithDelay()
 		for index := range writes {
@@ -49,20 +48,11 @@ func TestDelayedCopyHasNoEffectOnAFreedID(t *testing.T) {
 			scenario.Kill(leader)
 			scenario.Start(leader)
 		}
-		expectedGrants := map[string]protocol.Grant{}
-		for half := range slices.Chunk(writes, len(writes)/2) {
-			for _, write := range half {
-				grantHold(write.ID, showPool)
-				expectedGrants[write.ID] = readGrant(write.ID)
+		for quantity := range int64(3) { // The refusal of each quantity is saved.
+			for _, write := range writes {
+				scenario.expectCode(protocol.CodeIDConflict, 0, makeGrant(write.ID, 1+quantity))
 			}
 			scenario.RunFor(31 * time.Second)
-		}
-		for _, write := range writes {
-			grant, expected := readGrant(write.ID), expectedGrants[write.ID]
-			isUnchanged := grant.State == protocol.StateHeld && grant.Remaining == expected.Remaining && grant.ExpiresAtMillis == expected.ExpiresAtMillis
-			scenario.require(isUnchanged, "grant=%+v after a copy of request=%+v, expected %+v", grant, write, expected)
-			call := scenario.submitOnce(router, protocol.Request{Operation: protocol.OperationCancel, ID: write.ID})
-			scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected CodeOK", call)
 		}
 		scenario.finish()
 	})

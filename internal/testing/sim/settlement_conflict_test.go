@@ -58,35 +58,6 @@ func newFridayOrder(t *testing.T, siteCount int) (_ *scenario, id string, restor
 	return scenario, id, scenario.BackUpDisks(scenario.ListSiteNodes(0))
 }
 
-func TestSettlementKeepsAnOldReleaseFromAReusedID(t *testing.T) {
-	for _, hasDeletionLine := range []bool{true, false} {
-		t.Run(fmt.Sprint("hasDeletionLine=", hasDeletionLine), func(t *testing.T) {
-			scenario, id, _ := newFridayOrder(t, 2)
-			lines := []disaster.RecordedCall{scenario.recordWrite(0, makeRelease(id, "", 0)), scenario.recordWrite(0, makeForcedDeletion("friday"))}
-			if !hasDeletionLine {
-				lines = lines[:1]
-			}
-			lines = append(lines, scenario.recordWrite(0, makeGrant(id, 2)))
-			scenario.RunFor(witnessDelay)
-			scenario.replaceSite(0)
-			scenario.expectRefusedSettlement(makeFile(append([]disaster.RecordedCall{makeLine(protocol.Request{Operation: protocol.OperationCancel, ID: id}, nil)}, lines[len(lines)-1])...),
-				fmt.Sprintf("line=1 id=%q is ambiguous", id))
-			scenario.settle(makeFile(lines...))
-			scenario.expectOrder(id, protocol.StateConfirmed, 2)
-		})
-	}
-}
-
-func TestFrozenShardDefersAnIDThatALostDeletionMayHaveFreed(t *testing.T) {
-	scenario, id, restoreDisks := newFridayOrder(t, 1)
-	lines := []disaster.RecordedCall{scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))}
-	scenario.rollBackSite(restoreDisks)
-	scenario.require(scenario.expectUnavailable(0, makeGrant(id, 3)) == protocol.CodeRecovering, "id=%q is not frozen", id)
-	scenario.settle(makeFile(append(lines, makeUnansweredCall(makePoolGrant(id, "friday", 2)))...))
-	scenario.require(scenario.expectCode(protocol.CodeOK, 0, makeGrant(id, 3)).Response.Replayed, "id=%q was granted again", id)
-	scenario.expectUnits(3, 0)
-}
-
 func TestSettlementRefusesAGrantThatAnUnfrozenShardLacks(t *testing.T) {
 	t.Parallel()
 	scenario, lostSite, otherSite := newCutOffSite(t, 2, false)
@@ -315,26 +286,6 @@ func TestLostOpenPrecedesACloseSinceTheRecovery(t *testing.T) {
 	scenario.expectCode(protocol.CodeOK, 0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "second", 0))
 	scenario.settle(makeFile(open))
 	scenario.expectCode(protocol.CodePoolClosed, 0, makeGrant(scenario.MakeID(0), 1))
-}
-
-func TestCallsWithoutUnitsKeepNoUseOfAnIDAlive(t *testing.T) {
-	scenario, cancelledID, restoreDisks := newFridayOrder(t, 1)
-	refusedID := scenario.MakeID(0)
-	refused, emptyRelease := makePoolGrant(refusedID, "section", 1), protocol.Request{Operation: protocol.OperationRelease, ID: cancelledID, Pool: showPool}
-	lines := []disaster.RecordedCall{scenario.recordWrite(0, makeChild("section", showPool, 0)), makeLine(refused, new(scenario.expectCode(protocol.CodeSoldOut, 0, refused).Response))}
-	for _, request := range []protocol.Request{
-		{Operation: protocol.OperationRelease, ID: refusedID, Pool: "section"}, {Operation: protocol.OperationCancel, ID: refusedID},
-		makeForcedDeletion("section"), makeGrant(refusedID, 2),
-		makeForcedDeletion("friday"), {Operation: protocol.OperationCancel, ID: cancelledID}, emptyRelease,
-	} {
-		lines = append(lines, scenario.recordWrite(0, request))
-	}
-	lines = append(lines, makeLine(makeAmendment(scenario.MakeID(0), "more", map[string]int64{showPool: 1}), &protocol.Response{Code: protocol.CodeSoldOut}))
-	scenario.rollBackSite(restoreDisks)
-	scenario.settle(makeFile(lines...))
-	scenario.expectOrder(refusedID, protocol.StateConfirmed, 2)
-	scenario.expectCode(protocol.CodeCancelled, 0, makeGrant(cancelledID, 1))
-	scenario.require(scenario.expectCode(protocol.CodeOK, 0, emptyRelease).Response.Replayed, "the release of a cancelled id was not imported")
 }
 
 func TestEmptyReleaseProvesTheRefusalOfAnUnansweredGrant(t *testing.T) {

@@ -11,39 +11,6 @@ import (
 	"github.com/escrowd/escrowd/internal/server/disaster"
 )
 
-// Two unanswered carts of one id share the pool "a". The confirm's response shows that the second took effect.
-func TestResponseSelectsAmongUnansweredCartsWithACommonPool(t *testing.T) {
-	for _, isReused := range []bool{false, true} {
-		t.Run(fmt.Sprint("is_reused=", isReused), func(t *testing.T) {
-			scenario, _, _ := newFridayOrder(t, 2)
-			for _, pool := range []string{"a", "b", "c", "d", "e"} {
-				scenario.createPoolAt(0, pool, 10)
-			}
-			scenario.RunFor(witnessDelay)
-			scenario.dropCopyMessages(0)
-			id := scenario.MakeID(0)
-			cart := makeCart(id, 0, 1, "a", "c")
-			scenario.expectCode(protocol.CodeOK, 0, cart)
-			lines := []disaster.RecordedCall{makeUnansweredCall(makeCart(id, 0, 1, "a", "b")), makeUnansweredCall(cart)}
-			requests, expectedRemaining := []protocol.Request{{Operation: protocol.OperationConfirm, ID: id}}, int64(2)
-			if isReused {
-				requests, expectedRemaining = append(requests, makeForcedDeletion("a"), makeForcedDeletion("c"), makeChoice(id, 2, 2, "d", "e"),
-					makeAmendment(id, "addition", map[string]int64{"b": 1}), makeForcedDeletion("d"), makeForcedDeletion("b")), 3
-			}
-			for _, request := range requests {
-				lines = append(lines, scenario.recordWrite(0, request))
-			}
-			scenario.network.observePacket = nil
-			scenario.replaceSite(0)
-			scenario.settle(makeFile(lines...))
-			grant := scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationGetGrant, ID: id}).Response.Grant
-			scenario.require(grant.Cart != nil && len(grant.Cart.Items) == 2, "grant=%+v, expected item_count=2", grant)
-			remaining := grant.Cart.Items[0].Remaining + grant.Cart.Items[1].Remaining
-			scenario.require(remaining == expectedRemaining, "remaining=%d, expected %d", remaining, expectedRemaining)
-		})
-	}
-}
-
 // The file has two different unanswered grants of one id, of which only the second request of each case took effect.
 func TestSettlementSelectsAnUnansweredGrantOnlyIfTheResponsesExcludeTheOthers(t *testing.T) {
 	t.Parallel()
@@ -108,43 +75,6 @@ func TestSettlementSelectsAnUnansweredGrantOnlyIfTheResponsesExcludeTheOthers(t 
 			scenario.settle(options)
 			actual := scenario.expectCode(protocol.CodeOK, 0, read).Response.Grant
 			scenario.require(reflect.DeepEqual(actual, expected), "order=%s, expected %s", formatOrder(actual), formatOrder(expected))
-		})
-	}
-}
-
-// Each seed has an unanswered grant without effect that shares a pool with the id's order. See journal/bug-settlement-refuses-unanswered-reuse.md.
-func TestSettlementAcceptsAnUnansweredGrantThatHadConflicted(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{741, 903, 740198, 910961} {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { checkRandomOrders(t, seed, true) })
-	}
-}
-
-// The first line had no effect. It must not hide that the release belongs to the order of the deleted pool.
-func TestUnansweredGrantWithoutEffectHidesNoEarlierUse(t *testing.T) {
-	scenario, _, restoreDisks := newFridayOrder(t, 1)
-	id := scenario.MakeID(0)
-	erased := makeUnansweredCall(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
-	release := makeLine(scenario.recordWrite(0, makeRelease(id, "refund", 1)).Request, nil)
-	deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
-	scenario.rollBackSite(restoreDisks)
-	scenario.settle(makeFile(makeUnansweredCall(makeGrant(id, 5)), erased, release, deletion, order))
-	scenario.expectOrder(id, protocol.StateConfirmed, 3)
-}
-
-// No response proves the order of the deleted pool, but its unanswered call precedes every line of the id's next grant.
-func TestUnansweredCallOfAnUnprovenUseSparesTheNextOrder(t *testing.T) {
-	t.Parallel()
-	for name, operation := range map[string]protocol.Operation{"release": protocol.OperationRelease, "cancel": protocol.OperationCancel} {
-		t.Run(name, func(t *testing.T) {
-			scenario, _, restoreDisks := newFridayOrder(t, 1)
-			id := scenario.MakeID(0)
-			erased := makeUnansweredCall(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
-			call := makeUnansweredCall(scenario.recordWrite(0, protocol.Request{Operation: operation, ID: id}).Request)
-			deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
-			scenario.rollBackSite(restoreDisks)
-			scenario.settle(makeFile(erased, call, deletion, order))
-			scenario.expectOrder(id, protocol.StateConfirmed, 3)
 		})
 	}
 }

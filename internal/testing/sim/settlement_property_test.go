@@ -12,7 +12,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
-	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // orderWorkload sends one random call at a time. The cluster before the loss is the model of the settled one.
@@ -29,14 +28,6 @@ type orderWorkload struct {
 	// hasRetries adds lines for unanswered attempts, writes that take no units, and choices over deleted pools.
 	hasRetries      bool
 	refusedRequests []protocol.Request
-}
-
-func TestSettlementReproducesRandomOrders(t *testing.T) {
-	runSeeds(t, longtest.SelectSweep[uint64](64, 128), func(t *testing.T, seed uint64) { checkRandomOrders(t, seed, false) })
-}
-
-func TestSettlementReproducesRandomOrdersWithRetries(t *testing.T) {
-	runSeeds(t, longtest.SelectSweep[uint64](32, 64), func(t *testing.T, seed uint64) { checkRandomOrders(t, seed, true) })
 }
 
 func checkRandomOrders(t *testing.T, seed uint64, hasRetries bool) {

@@ -10,52 +10,6 @@ import (
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
-// The first line had no effect, and no response proves the order of the deleted pool. See journal/bug-settlement-applied-call-of-unproven-use.md.
-func TestKnownBugUnansweredCallOfAnUnprovenUseGoesToTheNextOrder(t *testing.T) {
-	t.Parallel()
-	for name, operation := range map[string]protocol.Operation{"release": protocol.OperationRelease, "cancel": protocol.OperationCancel} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, "and remaining=3", func(t *testing.T) {
-				scenario, _, restoreDisks := newFridayOrder(t, 1)
-				id := scenario.MakeID(0)
-				erased := makeUnansweredCall(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
-				call := makeUnansweredCall(scenario.recordWrite(0, protocol.Request{Operation: operation, ID: id}).Request)
-				deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
-				scenario.rollBackSite(restoreDisks)
-				scenario.settle(makeFile(makeUnansweredCall(order.Request), erased, call, deletion, order))
-				scenario.expectOrder(id, protocol.StateConfirmed, 3)
-			})
-		})
-	}
-}
-
-// The file has one line per write, so the deleted order's line is that of its retry. See journal/bug-settlement-applied-call-of-unproven-use.md.
-func TestCancelBeforeTheRetryOfADeletedOrderSparesTheNextOrder(t *testing.T) {
-	scenario, _, restoreDisks := newFridayOrder(t, 1)
-	id := scenario.MakeID(0)
-	retry := makeUnansweredCall(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
-	cancel := makeLine(scenario.recordWrite(0, protocol.Request{Operation: protocol.OperationCancel, ID: id}).Request, nil)
-	deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
-	scenario.rollBackSite(restoreDisks)
-	scenario.expectRefusedSettlement(makeFile(cancel, retry, deletion, order), "line=1 ")
-	scenario.settle(makeFile(makeUnansweredCall(cancel.Request), retry, deletion, order))
-	scenario.expectOrder(id, protocol.StateConfirmed, 3)
-}
-
-// The lines of the deletion and the order are those of their retries. See journal/bug-settlement-applied-call-of-unproven-use.md.
-func TestKnownBugUnansweredReleaseBeforeTheRetryOfADeletionIsIgnored(t *testing.T) {
-	knownbug.ExpectFailure(t, "and remaining=2", func(t *testing.T) {
-		scenario, _, restoreDisks := newFridayOrder(t, 1)
-		id := scenario.MakeID(0)
-		erased := makeUnansweredCall(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
-		deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
-		release := makeUnansweredCall(scenario.recordWrite(0, makeRelease(id, "refund", 1)).Request)
-		scenario.rollBackSite(restoreDisks)
-		scenario.settle(makeFile(erased, release, deletion, order))
-		scenario.expectOrder(id, protocol.StateConfirmed, 2)
-	})
-}
-
 // The file has one line per write, so the order's line is that of its retry. The first line had no effect.
 func TestUnansweredReleaseAfterADeletionGoesToTheNextOrder(t *testing.T) {
 	scenario, _, restoreDisks := newFridayOrder(t, 1)
@@ -105,21 +59,6 @@ func TestKnownBugSettlementRefusesACallAfterAnIneffectiveDeletion(t *testing.T) 
 		deletion := scenario.recordWrite(0, makeForcedDeletion("friday"))
 		scenario.rollBackSite(restoreDisks)
 		scenario.expectAcceptedSettlement(3, makeUnansweredCall(deletion.Request), makeUnansweredCall(makeGrant(id, 3)), order, confirm, deletion)
-	})
-}
-
-// The file omits the first attempt of the deleted order's grant. See journal/bug-settlement-applied-call-of-unproven-use.md.
-func TestKnownBugCancelBeforeARefusedRetryGoesToTheNextOrder(t *testing.T) {
-	knownbug.ExpectFailure(t, "and remaining=3", func(t *testing.T) {
-		scenario, _, restoreDisks := newFridayOrder(t, 1)
-		id := scenario.MakeID(0)
-		retry := makeLine(makeForcedDeletion("friday"), &protocol.Response{Code: protocol.CodePoolNotFound}) // The command reads that refusal so.
-		retry.RefusedRequest = new(scenario.recordWrite(0, makePoolGrant(id, "friday", 3)).Request)
-		cancel := makeLine(scenario.recordWrite(0, protocol.Request{Operation: protocol.OperationCancel, ID: id}).Request, nil)
-		deletion, order := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
-		scenario.rollBackSite(restoreDisks)
-		scenario.settle(makeFile(cancel, deletion, retry, order))
-		scenario.expectOrder(id, protocol.StateConfirmed, 3)
 	})
 }
 

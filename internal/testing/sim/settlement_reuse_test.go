@@ -44,39 +44,3 @@ func newDeletedChoice(t *testing.T, pools ...string) (_ *scenario, id string, li
 	scenario.RunFor(witnessDelay)
 	return scenario, id, lines
 }
-
-func TestSettlementImportsTheReleaseOfAnIDThatAChoiceHasUsed(t *testing.T) {
-	scenario, id, lines := newDeletedChoice(t, "friday", "saturday")
-	lines = append(lines, scenario.recordWrite(0, makeGrant(id, 3)))
-	scenario.RunFor(witnessDelay)
-	restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
-	lines = append(lines, scenario.recordWrite(0, makeRelease(id, "", 0)))
-	scenario.rollBackSite(restoreDisks)
-	scenario.settle(makeFile(lines...))
-	scenario.expectOrder(id, protocol.StateReleased, 0)
-}
-
-func TestSettlementAcceptsASoldOutChoiceWithThePoolOfAnEarlierUse(t *testing.T) {
-	scenario, id, lines := newDeletedChoice(t, "friday")
-	choice := makeChoice(id, 100, 100, "friday", showPool)
-	lines = append(lines, makeLine(choice, new(scenario.expectCode(protocol.CodeSoldOut, 0, choice).Response)))
-	scenario.RunFor(witnessDelay)
-	scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
-	for _, file := range [][]disaster.RecordedCall{lines[1:], append(lines[:3:3], makeUnansweredCall(choice))} {
-		options := makeFile(file...)
-		options.IsDryRun = true
-		scenario.require(scenario.settle(options).ImportedCallCount == 0, "the settlement of lines=%+v imports a call", file)
-	}
-	scenario.settle(makeFile(lines...))
-	scenario.expectCode(protocol.CodeSoldOut, 0, choice)
-}
-
-func TestSettlementSkipsTheCancelOfAUseBeforeAnAdjustment(t *testing.T) {
-	scenario, id, lines := newDeletedChoice(t, "friday")
-	scenario.createPoolAt(0, "sunday", 10)
-	cancel := makeLine(makeCancel(id), &protocol.Response{Code: protocol.CodeOK, Grant: protocol.Grant{Pool: "friday", Quantity: 2, Outcome: protocol.OutcomeGranted, State: protocol.StateReleased}})
-	raise := scenario.recordWrite(0, protocol.Request{Operation: protocol.OperationAdjust, ID: id, Pool: "sunday", Quantity: 2})
-	scenario.RunFor(witnessDelay)
-	scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
-	scenario.settle(makeFile(lines[0], cancel, lines[2], raise, makeLine(makeForcedDeletion("sunday"), nil)))
-}

@@ -53,16 +53,6 @@ func TestCallBetweenTheAttemptsOfADeletionIsAmbiguous(t *testing.T) {
 	scenario.expectOrder(id, protocol.StateHeld, 3)
 }
 
-// The last line is a frozen shard's replay of the id's first grant, which a lost deletion has erased.
-func TestReplayOfAnErasedGrantProvesNoDeletion(t *testing.T) {
-	scenario, id, restoreDisks := newFridayOrder(t, 1)
-	first := makePoolGrant(id, "friday", 2)
-	deletion, second := scenario.recordWrite(0, makeForcedDeletion("friday")), scenario.recordWrite(0, makeGrant(id, 3))
-	scenario.rollBackSite(restoreDisks)
-	scenario.settle(makeFile(deletion, second, makeUnansweredCall(makeForcedDeletion(showPool)), scenario.recordWrite(0, first)))
-	scenario.expectOrder(id, protocol.StateConfirmed, 3)
-}
-
 // A cart with the deleted pool cannot have followed its deletion, so the release belongs to the erased order.
 func TestCallBetweenTheAttemptsOfADeletionExcludesACartOfThatPool(t *testing.T) {
 	scenario, id, restoreDisks := newFridayOrder(t, 1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
@@ -83,38 +84,6 @@ func TestKnownBugConfirmThatIsBeingForwardedIsLate(t *testing.T) {
 		scenario.expectCode(protocol.CodeOK, 0, makeHold(confirm.ID, 1, 3*time.Second))
 		scenario.RunFor(2950 * time.Millisecond)
 		scenario.expectSuccess(router, confirm)
-	})
-}
-
-// The router that keeps a call after its retryable response is cut off until a deletion has freed the id. On odd seeds a new hold has the id by then.
-func TestDetachedCompletionHasNoEffectOnAFreedID(t *testing.T) {
-	runSeeds(t, 4, func(t *testing.T, seed uint64) {
-		const deletedPool, ttl = "deleted", 30 * time.Second
-		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}}, 1000)
-		router := topology.MakeNodeID(1, 0)
-		completion := protocol.Request{Operation: protocol.OperationConfirm, ID: scenario.MakeShardID(topology.MakeShardID(0, 0))}
-		if seed >= 2 {
-			completion.Operation, completion.ReleaseID, completion.TTLMillis = protocol.OperationExtend, "payment", time.Hour.Milliseconds()
-		}
-		hold := makeHold(completion.ID, 1, ttl)
-		deletedHold := hold
-		deletedHold.Pool = deletedPool
-		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: deletedPool, Quantity: 100})
-		scenario.expectCode(protocol.CodeOK, 0, deletedHold)
-		scenario.Partition([]topology.NodeID{router})
-		attempt := scenario.Submit(router, completion, nil)
-		scenario.WaitForResponses(attempt)
-		scenario.require(attempt.Response.Code.IsRetryable(), "%v, expected a retryable response", attempt)
-		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationDeletePool, Pool: deletedPool, Query: &protocol.Query{Force: true}})
-		if seed%2 == 1 {
-			scenario.expectCode(protocol.CodeOK, 0, hold)
-		}
-		scenario.Heal()
-		scenario.RunFor(5 * time.Second)
-		scenario.expectCode(protocol.CodeOK, 0, hold)
-		scenario.RunFor(ttl + 2*time.Second)
-		state := scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationGetGrant, ID: hold.ID}).Response.Grant.State
-		scenario.require(state == protocol.StateExpired, "state=%v of a hold without a confirm or an extension, expected %v", state, protocol.StateExpired)
 	})
 }
 
@@ -267,10 +236,11 @@ func TestFullQueueDoesNotEndAWaitingConfirm(t *testing.T) {
 	confirm.expectSuccessAfterHeal()
 }
 
-// The leader's own router has responded to the confirm, and the deletion of the pool ends its wait.
-func TestWaitingConfirmDoesNotCloseAFreedID(t *testing.T) {
+// A removal and a confirm wait at the shard after their retryable responses, and the deletion of the pool ends their wait.
+func TestWaitingCallsLeaveTheIDOfADeletedOrderReserved(t *testing.T) {
 	runSeeds(t, 8, func(t *testing.T, seed uint64) {
-		confirm := newWaitingConfirm(t, seed, true)
+		confirm := newWaitingConfirm(t, seed, seed%2 == 0)
+		confirm.cluster.EventRetention = timing.MinEventRetention
 		confirm.RunFor(time.Second)
 		confirm.Heal()
 		for range 200 {
@@ -281,32 +251,24 @@ func TestWaitingConfirmDoesNotCloseAFreedID(t *testing.T) {
 		hold := makeHold(confirm.request.ID, 1, time.Minute)
 		hold.Pool = "other"
 		confirm.expectSuccess(confirm.router, protocol.Request{Operation: protocol.OperationCreatePool, Pool: hold.Pool, Quantity: 1, Query: &protocol.Query{}})
-		confirm.expectSuccess(confirm.router, hold)
+		confirm.expectCode(protocol.CodeIDConflict, 0, hold)
 	})
 }
 
-// The deletion refuses a release whose caller has had a retryable response, and the saved refusal closes the id.
-func TestKnownBugWaitingReleaseClosesAFreedID(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "-> cancelled", func(t *testing.T) {
-		scenario := newScenario(t, Config{ShardCounts: []int{7}}, 4)
-		origin := scenario.GetCluster().GetOrigin(showPool)
-		home, router := topology.MakeShardID(0, (origin.GetIndex()+3)%7), topology.MakeNodeID(0, (origin.GetIndex()+2)%7)
-		hold := makeHold(scenario.MakeHomedID(home), 4, time.Minute)
-		scenario.expectSuccess(router, hold)
-		scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeHomedID(home), 1))
-		scenario.RunFor(3 * time.Second)
-		scenario.stopShard(origin)
-		attempt := scenario.submitOnce(router, protocol.Request{Operation: protocol.OperationRelease, ID: hold.ID, ReleaseID: "refund", Quantity: 1})
-		scenario.require(attempt.Response.Code.IsRetryable(), "%v, expected a retryable response", attempt)
-		scenario.Heal()
-		for range 200 {
-			scenario.Submit(router, makeDeletion(true), nil)
-			scenario.RunFor(10 * time.Millisecond)
-		}
-		scenario.RunFor(5 * time.Second)
-		hold.Pool, hold.Quantity = "other", 1
-		scenario.expectSuccess(router, protocol.Request{Operation: protocol.OperationCreatePool, Pool: hold.Pool, Quantity: 1, Query: &protocol.Query{}})
-		scenario.expectSuccess(router, hold)
+// The router has just resumed from a pause, and has sent no call to the shard since a deletion. It gets no second attempt.
+func TestDeletionOfAnotherPoolDoesNotDelayAConfirm(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}}, 1000)
+		router, hold := topology.MakeNodeID(1, 0), makeHold(scenario.MakeShardID(topology.MakeShardID(0, 0)), 2, 4*time.Second)
+		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: "old", Quantity: 10})
+		scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationDeletePool, Pool: "old", Query: &protocol.Query{Force: true}})
+		scenario.expectCode(protocol.CodeOK, 0, hold)
+		scenario.RunFor(2 * time.Second)
+		scenario.Pause(router)
+		scenario.RunFor(1300 * time.Millisecond)
+		scenario.Resume(router)
+		scenario.RunFor(200 * time.Millisecond)
+		call := scenario.submitOnce(router, protocol.Request{Operation: protocol.OperationConfirm, ID: hold.ID})
+		scenario.require(call.Response.Code == protocol.CodeOK, "%v, expected CodeOK", call)
 	})
 }
