@@ -19,7 +19,7 @@ misread costs far more than a rejection.
 
 ## What failed
 
-The choices for `60.000` and for deleted names were wrong, and `bug-import-guesses.md` replaces them.
+The choices for `60.000` and for deleted names were wrong, and `bug-import-guesses.md` replaces them. So was that for unknown columns: see [import-unknown-columns.md](import-unknown-columns.md).
 
 The first parser tried both decimal separators, and allowed any number of zeros as a fraction. It read `60.000` as 60 in some runs and as
 60,000 in others, by map order. A unit test and 193 generated variants of three files both showed it. A fraction now has at most two

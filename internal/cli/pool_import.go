@@ -54,7 +54,7 @@ func addPoolImportCommand(group *cobra.Command, flags *remoteFlags) {
 	command.Flags().StringVar(&importer.timeZone, "time-zone", "", "zone of the times that have no offset or time_zone, such as Europe/Berlin")
 	command.Flags().StringVar(&importer.options.DateOrder, "date-order", "", "dmy, mdy or ymd, for dates such as 01/03/2027")
 	command.Flags().StringVar(&importer.options.DecimalSeparator, "decimal-separator", "", `"." or ",", for limits such as 60,000 and 60.000`)
-	command.Flags().StringArrayVar(&importer.options.IgnoredColumns, "ignore-column", nil, "name of another column that has neither an opening time nor a limit; repeatable")
+	command.Flags().StringArrayVar(&importer.options.IgnoredColumns, "ignore-column", nil, "name of a column to skip, since an unknown one is an error; repeatable")
 	command.Flags().BoolVar(&importer.allowsSimilarity, "allow-similar-names", false, "accept names that differ only by spaces or Unicode form")
 	command.Flags().BoolVar(&importer.overridesSchedules, "override-schedules", false, "apply windows also to pools that were closed, opened or scheduled since")
 	group.AddCommand(command)

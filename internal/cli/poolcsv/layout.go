@@ -13,35 +13,10 @@ import (
 const (
 	maxTitleRows = 50
 	// maxRowSize bounds memory, because csv.Reader allocates about 100 bytes per cell.
-	maxRowSize   = 256 << 10
-	monthPattern = `(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)\b`
+	maxRowSize = 256 << 10
 )
 
-// Normalized names of the columns that are read.
-const (
-	nameColumn     = "name"
-	limitColumn    = "limit"
-	opensAtColumn  = "opensat"
-	timeZoneColumn = "timezone"
-	weightsColumn  = "siteweights"
-	windowsColumn  = "windows"
-	parentColumn   = "parent"
-)
-
-var (
-	knownColumns = []string{nameColumn, limitColumn, opensAtColumn, timeZoneColumn, weightsColumn, windowsColumn, parentColumn}
-
-	numberLikePattern   = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
-	splitNumberPattern  = regexp.MustCompile(`^\d{1,3},0\d\d$`)
-	timeLikePattern     = regexp.MustCompile(`(?i)\d:\d\d|\d[-/.]\d\d?[-/.]\d|\d ?[ap]m\b|\d[-. ]*` + monthPattern + `|\b` + monthPattern + `[-. ]+\d`)
-	zoneLikePattern     = regexp.MustCompile(`^(Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US)/|^(UTC|GMT|[ECMP]T|([A-Z]|A[CEKW]|NZ)[SD]T|[CEW]ES?T)\b|^[+-]\d\d?:\d\d$`)
-	zoneColumnPattern   = regexp.MustCompile(`^tz|timezone|^zone$|utc|gmt|offset`)
-	timeColumnPattern   = regexp.MustCompile(`open|onsale|sales?start|presale|^(start|begin|launch|golive|release)(s?(at|on|date|time|datetime)?)$`)
-	parentColumnPattern = regexp.MustCompile(`^(pool)?parent(pool)?(s|name|id)?$`)
-	// These names are misspelled columns even beside opens_at.
-	opensAtAliasPattern = regexp.MustCompile(`^(open(s|ing)?|onsale|sales?(start|open)s?)(at|on|date|time)?\d*$`)
-	windowsAliasPattern = regexp.MustCompile(`^(sales?|presale|time)?(window|schedule)s?\d*$`)
-)
+var numberLikePattern = regexp.MustCompile(`^[\s"]*\d[\d.,'’\p{Zs}]*[\s"]*$`)
 
 // tableReader checks that each line and cell of a file has one reading.
 type tableReader struct {
@@ -55,8 +30,6 @@ type tableReader struct {
 	header, columns []string
 	// title is the text above the header.
 	title string
-	// isColumnExempt has the columns of Options.IgnoredColumns.
-	isColumnExempt map[string]bool
 }
 
 var errRowTooLong = fmt.Errorf("the row exceeds %d KiB: remove its surplus cells, or a stray quote", maxRowSize>>10)
@@ -103,27 +76,6 @@ func findHeader(text string) (*tableReader, error) {
 	return nil, errors.Join(fmt.Errorf("none of the first %d rows is a header with the columns name and limit: expected a CSV file", maxTitleRows), sizeErr)
 }
 
-var columnPunctuationRemover = strings.NewReplacer("_", "", "-", "")
-
-func normalizeColumn(name string) string {
-	return strings.ToLower(columnPunctuationRemover.Replace(foldName(name)))
-}
-
-func (reader *tableReader) hasColumn(column string) bool {
-	_, found := reader.indexByColumn[column]
-	return found
-}
-
-func isIgnored(column string) bool { return !slices.Contains(knownColumns, column) }
-
-// getCell returns "" if the row or the file lacks the column.
-func (reader *tableReader) getCell(cells []string, column string) string {
-	if index, found := reader.indexByColumn[column]; found && index < len(cells) {
-		return cells[index]
-	}
-	return ""
-}
-
 // findPoolLines returns the lines of text that by themselves have a name and a numeric limit, and their indexes.
 func (reader *tableReader) findPoolLines(text string) (indexes []int, lines []string) {
 	index := -1
@@ -144,27 +96,12 @@ func (reader *tableReader) findPoolLines(text string) (indexes []int, lines []st
 	return indexes, lines
 }
 
-// checkHeader warns of each ignored column that ignoredColumns does not name.
-func (reader *tableReader) checkHeader(ignoredColumns []string) (warnings []string, err error) {
-	reader.isColumnExempt = map[string]bool{}
-	for _, name := range ignoredColumns {
-		if reader.isColumnExempt[normalizeColumn(name)] = true; !isIgnored(normalizeColumn(name)) {
-			return nil, fmt.Errorf("--ignore-column=%.80q names a column that is always read: remove it from the file", name)
-		}
-	}
+// checkTitle rejects a pool that a sort has moved above the header.
+func (reader *tableReader) checkTitle() error {
 	if indexes, lines := reader.findPoolLines(reader.title); len(lines) > 0 {
-		return nil, fmt.Errorf("line %d: row=%.80q is above the header: move it below the header, or remove it", indexes[0]+1, lines[0])
+		return fmt.Errorf("line %d: row=%.80q is above the header: move it below the header, or remove it", indexes[0]+1, lines[0])
 	}
-	for index, column := range reader.columns {
-		switch {
-		case column == "", reader.isColumnExempt[column]:
-		case isIgnored(column):
-			warnings = append(warnings, fmt.Sprintf("column=%.80q is ignored", reader.header[index]))
-		case slices.Index(reader.columns, column) != index:
-			return nil, fmt.Errorf("the header has column=%q twice", reader.header[index])
-		}
-	}
-	return warnings, nil
+	return nil
 }
 
 // checkLayout rejects a row whose cells may have shifted, or that a stray quote has merged with the next. rowText is its source.
@@ -175,55 +112,13 @@ func (reader *tableReader) checkLayout(cells []string, rowText string) error {
 		}
 	}
 	// A short row is safe only if every column is parsed, so that a shifted cell would be invalid.
-	if len(cells) > len(reader.columns) || len(cells) < len(reader.columns) && slices.ContainsFunc(reader.columns, isIgnored) {
+	if len(cells) > len(reader.columns) || len(cells) < len(reader.columns) && slices.ContainsFunc(reader.columns, isUnknownColumn) {
 		return fmt.Errorf("row=%.80q has %d cells, and the header has %d: write one cell per column, with quotes around a value that contains %q",
 			rowText, len(cells), len(reader.columns), reader.Comma)
 	}
 	for index := len(cells) - 1; reader.columns[index] == ""; index-- {
 		if cells[index] != "" {
 			return fmt.Errorf("value=%.80q is beyond the last named column: name its column, or put quotes around a value that contains %q", cells[index], reader.Comma)
-		}
-	}
-	if joined := reader.joinLimitWithNextCell(cells, rowText); splitNumberPattern.MatchString(joined) {
-		return fmt.Errorf("limit=%q spans two columns: write the limit without a comma, or put quotes around the next value", joined)
-	}
-	return nil
-}
-
-// joinLimitWithNextCell returns "" unless the next cell is ignored, and only the delimiter separates them.
-func (reader *tableReader) joinLimitWithNextCell(cells []string, rowText string) string {
-	if index := reader.indexByColumn[limitColumn]; index+1 < len(cells) && isIgnored(reader.columns[index+1]) {
-		if joined := cells[index] + string(reader.Comma) + cells[index+1]; strings.Contains(rowText, joined) {
-			return joined
-		}
-	}
-	return ""
-}
-
-func (reader *tableReader) lacksOpening(cells []string) bool {
-	return reader.getCell(cells, opensAtColumn)+reader.getCell(cells, windowsColumn) == ""
-}
-
-// checkIgnoredCells rejects what may be a misnamed opens_at or time_zone, since ignoring it would open the sale at another time.
-// It also rejects a misnamed parent, whose limit would not apply, and site_weights that a delimiter splits over two columns.
-func (reader *tableReader) checkIgnoredCells(cells []string) error {
-	lacksOpening := reader.lacksOpening(cells)
-	lacksTime, lacksZone := !reader.hasColumn(opensAtColumn), !reader.hasColumn(timeZoneColumn) && !lacksOpening
-	for index, cell := range cells {
-		switch column := reader.columns[index]; {
-		case cell == "" || !isIgnored(column):
-		case index > 0 && reader.columns[index-1] == weightsColumn && weightLikePattern.MatchString(cell):
-			return fmt.Errorf("value=%.80q in column=%.80q may be a site weight: separate site_weights with spaces, or put quotes around them", cell, reader.header[index])
-		case !reader.hasColumn(parentColumn) && !reader.isColumnExempt[column] && parentColumnPattern.MatchString(column):
-			return fmt.Errorf("column=%.80q with value=%.80q may be a parent: rename it to parent, or pass --ignore-column %.80[1]q", reader.header[index], cell)
-		case lacksOpening && windowsAliasPattern.MatchString(column):
-			return fmt.Errorf("column=%.80q with value=%.80q may be a window: rename it to windows, or give it an unrelated name", reader.header[index], cell)
-		case lacksOpening && !lacksTime && opensAtAliasPattern.MatchString(column):
-			return fmt.Errorf("column=%.80q with value=%.80q may be an opening time: move the value to opens_at, or give the column an unrelated name", reader.header[index], cell)
-		case lacksTime && !reader.isColumnExempt[column] && (timeLikePattern.MatchString(cell) || timeColumnPattern.MatchString(column)):
-			return fmt.Errorf("column=%.80q with value=%.80q may be an opening time: rename it to opens_at, or pass --ignore-column %.80[1]q", reader.header[index], cell)
-		case lacksZone && (zoneLikePattern.MatchString(cell) || zoneColumnPattern.MatchString(column)):
-			return fmt.Errorf("column=%.80q with value=%.80q may be a time zone: rename it to time_zone, or add an empty time_zone column", reader.header[index], cell)
 		}
 	}
 	return nil

@@ -31,7 +31,7 @@ type Options struct {
 	DateOrder string
 	// DecimalSeparator is ".", "," or "".
 	DecimalSeparator string
-	// IgnoredColumns names the unknown columns that have neither an opening time nor a limit.
+	// IgnoredColumns names the columns that are not read, with "" for the unnamed ones. Any other unknown column is an error.
 	IgnoredColumns []string
 }
 
@@ -60,6 +60,10 @@ func ReadTable(source io.Reader, options Options) (Table, error) {
 	if options.DecimalSeparator != "" && limitPatterns[options.DecimalSeparator] == nil {
 		return Table{}, fmt.Errorf(`--decimal-separator=%q must be "." or ","`, options.DecimalSeparator)
 	}
+	isIgnored, err := parseIgnoredColumns(options.IgnoredColumns)
+	if err != nil {
+		return Table{}, err
+	}
 	content, err := io.ReadAll(io.LimitReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
 	if err != nil {
 		return Table{}, err
@@ -71,7 +75,7 @@ func ReadTable(source io.Reader, options Options) (Table, error) {
 	if err != nil {
 		return Table{}, err
 	}
-	return (&rowParser{reader, options, map[string]*time.Location{}, make([]unknownColumn, len(reader.columns))}).readRows()
+	return (&rowParser{reader, options, map[string]*time.Location{}, isIgnored}).readRows()
 }
 
 type rowParser struct {
@@ -79,12 +83,12 @@ type rowParser struct {
 	options Options
 	// locations caches LoadLocation, which reads a file.
 	locations map[string]*time.Location
-	// unknownColumns is indexed like the header.
-	unknownColumns []unknownColumn
+	// isIgnored has the normalized names of Options.IgnoredColumns.
+	isIgnored map[string]bool
 }
 
 func (parser *rowParser) readRows() (table Table, err error) {
-	if table.Warnings, err = parser.checkHeader(parser.options.IgnoredColumns); err != nil {
+	if err := cmp.Or(parser.checkTitle(), parser.checkHeader()); err != nil {
 		return Table{}, err
 	}
 	var errs []error
@@ -117,13 +121,8 @@ func (parser *rowParser) readRows() (table Table, err error) {
 		}
 		if err != nil {
 			errs = append(errs, fmt.Errorf("line %d: %w", row.Line, err))
-		} else {
-			parser.recordUnknownCells(cells, rowText, row.Line)
 		}
 		table.Rows, lineByName[row.Name] = append(table.Rows, row), row.Line
-	}
-	if len(errs) == 0 {
-		errs = parser.checkUnknownColumns(len(table.Rows))
 	}
 	if len(errs) > 0 || len(table.Rows) == 0 {
 		return Table{}, cmp.Or(JoinErrors(errs), errors.New("the file has a header but no pools"))
@@ -146,7 +145,7 @@ func (parser *rowParser) parseRow(cells []string, rowText string) (row Row, err 
 	row.OpensAt, timeErr = parser.parseOpeningTime(parser.getCell(cells, opensAtColumn), parser.getCell(cells, timeZoneColumn))
 	row.SiteWeights, weightsErr = ParseSiteWeights("site_weights", parser.getCell(cells, weightsColumn))
 	windowsErr := parser.addWindows(&row, cells)
-	return row, cmp.Or(parser.checkIgnoredCells(cells), checkName(row.Name), limitErr, timeErr, weightsErr, windowsErr)
+	return row, cmp.Or(parser.checkUnreadCells(cells, rowText), checkName(row.Name), limitErr, timeErr, weightsErr, windowsErr)
 }
 
 func (parser *rowParser) parseOpeningTime(text, zoneName string) (opensAt time.Time, err error) {

@@ -29,12 +29,14 @@ var equivalentFiles = map[string]string{
 	"spaces after comma": "name, limit, opens_at\n Köln , \"60,000.0\", 2027/03/01 09:00 UTC\nb\u200b, 5\n",
 }
 
+var ignoredColumns = []string{"notes", "venue", "price", ""}
+
 func makeOptions(t testing.TB, dateOrder string) Options {
 	location, err := time.LoadLocation("Europe/Berlin")
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Options{Location: location, DateOrder: dateOrder}
+	return Options{Location: location, DateOrder: dateOrder, IgnoredColumns: ignoredColumns}
 }
 
 func hasSameValues(left, right Row) bool {
@@ -80,21 +82,21 @@ func TestInvalidFileIsRejected(t *testing.T) {
 		"name;limit;price\nclub;500.000;49.90":                                    `line 2: limit="500.000" is ambiguous`,
 		"name,venue,limit,notes\nclub,Main Street 1, 10115,500,":                  "has 5 cells, and the header has 4",
 		"name,venue,limit,price\nclub,500,4990":                                   "has 3 cells, and the header has 4",
-		"name,limit,notes\nstadium,60,000":                                        `line 2: limit="60,000" spans two columns`,
-		"name,limit,site_weights,notes\nclub,500,fra=1,iad=3":                     `line 2: value="iad=3" in column="notes" may be a site weight`,
+		"name,limit,notes\nstadium,60,000":                                        `line 2: limit="60" may continue with value="000"`,
+		"name,limit,site_weights,notes\nclub,500,fra=1,iad=3":                     `line 2: site_weights="fra=1" may continue with value="iad=3"`,
 		"name,limit,\nstadium,60,000":                                             `line 2: value="000" is beyond`,
 		"Tour\n\"arena, east\",5\nname,limit\npark,6":                             "line 2: row=",
 		"name,limit,notes\na,5,\"large\nb,6,\nc,7,12\"\nd,8,":                     `line 2: a quoted value continues into row="b,6,"`,
-		"name,limit,opens_at,tz\na,1,2027-03-01 10:00Z,Chicago":                   "rename it to time_zone",
-		"name,limit,opens_at,region\na,1,2027-03-01 10:00Z,America/Chicago":       "rename it to time_zone",
+		"name,limit,opens_at,tz\na,1,2027-03-01 10:00Z,Chicago":                   `column="tz" is unknown`,
+		"name,limit,opens_at,region\na,1,2027-03-01 10:00Z,America/Chicago":       `column="region" is unknown`,
 		"name,limit,opens_at,time_zone\na,1,2027-07-01 10:00,EST":                 `time_zone="EST" must be`,
 		"name,limit,opens_at,time_zone\na,1,2027-07-01 10:00,Local":               `time_zone="Local" must be`,
 		"name,limit,opens_at,time_zone\na,1,2027-07-01 10:00+01:00,Europe/Berlin": "another offset",
-		"name,limit,on sale\na,1,2027-03-01T10:00:00Z":                            "rename it to opens_at",
+		"name,limit,on sale\na,1,2027-03-01T10:00:00Z":                            `column="on sale" is unknown`,
 		"name,limit\n" + strings.Repeat("a,many\n", 60):                           "and 10 more errors",
 		strings.Repeat("\n", maxFileSize+1):                                       "exceeds 32 MiB",
 	} {
-		if _, err := ReadTable(strings.NewReader(content), Options{}); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := ReadTable(strings.NewReader(content), Options{IgnoredColumns: ignoredColumns}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("content=%.80q: got err=%v, expected %q", content, err, expected)
 		}
 	}
@@ -170,15 +172,15 @@ func TestDamagedLayoutIsReadExactlyOrRejected(t *testing.T) {
 		for _, cells := range records {
 			content.WriteString(strings.Join(cells, ",") + "\n")
 		}
-		if table, err := ReadTable(strings.NewReader(content.String()), Options{}); err == nil && !slices.EqualFunc(table.Rows, expected, hasSameValues) {
+		if table, err := ReadTable(strings.NewReader(content.String()), Options{IgnoredColumns: ignoredColumns}); err == nil && !slices.EqualFunc(table.Rows, expected, hasSameValues) {
 			t.Fatalf("content=%q: got rows=%v, expected an error or %v", content.String(), table.Rows, expected)
 		}
 	}
 }
 
-func TestWarnings(t *testing.T) {
-	table, err := ReadTable(strings.NewReader("name,limit,venue\nKo\u0308ln,1,Arena"), Options{})
-	if warnings := strings.Join(table.Warnings, " "); err != nil || !strings.Contains(warnings, `"venue"`) || !strings.Contains(warnings, "NFC") {
+func TestDecomposedNameCausesAWarning(t *testing.T) {
+	table, err := ReadTable(strings.NewReader("name,limit\nKo\u0308ln,1"), Options{})
+	if warnings := strings.Join(table.Warnings, " "); err != nil || !strings.Contains(warnings, "NFC") {
 		t.Errorf("got warnings=%q and err=%v", warnings, err)
 	}
 }
@@ -226,17 +228,5 @@ func TestReservedNameIsInvalidOnlyInANewRow(t *testing.T) {
 	table, err := ReadTable(strings.NewReader("name,limit\nshow/audit,1\n"), Options{})
 	if newRowErr := CheckReservedNames(table.Rows); err != nil || newRowErr == nil {
 		t.Errorf("err=%v newRowErr=%v, expected only the second", err, newRowErr)
-	}
-}
-
-func TestIgnoredColumnCannotOpenASaleEarly(t *testing.T) {
-	for _, text := range []string{
-		"opens_at,zone\na,1,2027-03-01 10:00,Eastern", "opens_at,offset\na,1,2027-03-01 10:00,-5",
-		"opens_at,region\na,1,2027-03-01 10:00,JST", "opens_at,region\na,1,2027-03-01 10:00,ET", "opens_at,region\na,1,2027-03-01 10:00,-05:00",
-		"on_sale\na,1,tomorrow", "start\na,1,Friday 10am", "start\na,1,1 March 2027", "start\na,1,Mar 1",
-	} {
-		if _, err := ReadTable(strings.NewReader("name,limit,"+text), Options{Location: time.UTC}); err == nil || !strings.Contains(err.Error(), "rename it to") {
-			t.Errorf("text=%q: err=%v, expected the advice to rename the column", text, err)
-		}
 	}
 }

@@ -3,7 +3,6 @@ package poolcsv
 import (
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,8 +10,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
-
-var weightLikePattern = regexp.MustCompile(`^[\w-]+=\d+(\s|$)`)
 
 // ParseSiteWeights reads text such as "fra=8 iad=1", with spaces, commas or semicolons. It returns nil for an empty text.
 // fieldName is for its errors.

@@ -3,7 +3,6 @@ package poolcsv
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -76,29 +75,23 @@ func FormatWindows(windows []api.Window) string {
 // ScheduledOpeningTime is the OpensAt of a row with windows. It keeps a new pool closed until its schedule arrives.
 var ScheduledOpeningTime = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// addWindows must follow parseOpeningTime, which loads the row's time zone.
 func (parser *rowParser) addWindows(row *Row, cells []string) (err error) {
-	for index, cell := range cells[:min(len(cells), len(parser.columns))] {
-		if isIgnored(parser.columns[index]) && windowLikePattern.MatchString(cell) {
-			return fmt.Errorf("value=%.80q in column=%.80q may be a window: put all windows into one quoted cell of the column windows", cell, parser.header[index])
-		}
-	}
-	text, location := parser.getCell(cells, windowsColumn), parser.locations[parser.getCell(cells, timeZoneColumn)]
+	text := parser.getCell(cells, windowsColumn)
 	if text == "" {
 		return nil
 	}
 	if !row.OpensAt.IsZero() {
 		return errors.New("windows would override opens_at: leave opens_at empty, and add the window OPENS_AT.. instead")
 	}
-	texts := strings.FieldsFunc(text, func(character rune) bool { return character == ';' || character == '\n' })
-	texts = slices.DeleteFunc(texts, func(text string) bool { return strings.TrimFunc(text, isPadding) == "" })
 	row.OpensAt = ScheduledOpeningTime
-	row.Windows, err = ParseWindows("windows", texts, func(text string) (time.Time, error) { return parser.options.parseTime(text, location) })
+	row.Windows, err = parser.parseWindowsCell(text, cells)
 	return err
 }
 
-const spacesPattern = `[\s\p{Z}\x{200b}\x{feff}]*`
-
-// windowLikePattern matches a time before "..", a time after a leading "..", and a channel's unbounded window.
-var windowLikePattern = regexp.MustCompile(`(?is)\d:\d\d\S*(` + spacesPattern + `([ap]m|z|utc|gmt|[+-][\d:]+))*` + spacesPattern + `\.\.([^.]|$)` +
-	`|(^|[=;\n])` + spacesPattern + `\.\.[^.].*\d:\d\d|=` + spacesPattern + `\.\.([^.]|$)`)
+// parseWindowsCell must follow parseOpeningTime, which loads the time zone of the row that has cells.
+func (parser *rowParser) parseWindowsCell(text string, cells []string) ([]api.Window, error) {
+	location := parser.locations[parser.getCell(cells, timeZoneColumn)]
+	texts := strings.FieldsFunc(text, func(character rune) bool { return character == ';' || character == '\n' })
+	texts = slices.DeleteFunc(texts, func(text string) bool { return strings.TrimFunc(text, isPadding) == "" })
+	return ParseWindows("windows", texts, func(text string) (time.Time, error) { return parser.options.parseTime(text, location) })
+}
