@@ -58,3 +58,28 @@ func TestVolumeIDsDifferOnlyBetweenVolumes(t *testing.T) {
 		}
 	}
 }
+
+func TestBtrfsHasTheVolumeIDOfItsOnlyDevice(t *testing.T) {
+	sysfsPath, realDevicesPath, realBtrfsPath := t.TempDir(), blockDevicesPath, btrfsPath
+	blockDevicesPath, btrfsPath = sysfsPath, sysfsPath
+	defer func() { blockDevicesPath, btrfsPath = realDevicesPath, realBtrfsPath }()
+	writeAttribute := func(name, value string) {
+		path := filepath.Join(sysfsPath, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(value+"\n"), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const devicesPath = "0a000000-0000-0000-0000-0000000000ff/devices/"
+	uuid := [16]byte{0: 0x0a, 15: 0xff}
+	writeAttribute(devicesPath+"nvme1n1/dev", "259:1")
+	writeAttribute("259:1/device/serial", "vol0123456789abcdef0")
+	original := readBtrfsVolumeID(uuid)
+	writeAttribute("259:1/device/serial", "vol0fedcba9876543210")
+	if restored := readBtrfsVolumeID(uuid); !restored.DiffersFrom(original) {
+		t.Errorf("original=%v and restored=%v, expected different ids", original, restored)
+	}
+	writeAttribute(devicesPath+"nvme2n1/dev", "259:2")
+	if id := readBtrfsVolumeID(uuid); id != (VolumeID{}) {
+		t.Errorf("id=%v with two devices, expected none", id)
+	}
+}
