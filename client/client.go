@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/escrowd/escrowd/internal/base/linestream"
+	"github.com/escrowd/escrowd/internal/base/resolver"
 )
 
 const (
@@ -49,7 +50,7 @@ type Config struct {
 	TLS *tls.Config
 	// Connections replaces TLS for a program that reloads its CA file, or has many clients. Close leaves it open.
 	Connections *ConnectionPool
-	// DialStream opens the TCP connection of each stream. The default is a net.Dialer.
+	// DialStream opens the TCP connection of each stream. The default is a net.Dialer that waits for no dead name server.
 	DialStream func(ctx context.Context, network, address string) (net.Conn, error)
 	// ReturnOverload makes a call return ErrOverloaded at once, so that the caller can shed the load. By
 	// default it is retried until its context ends, unless thousands of calls already wait in a sustained overload.
@@ -110,6 +111,9 @@ func newClient(config Config, endpoints []string) *Client {
 	}
 	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
 	client.httpRetries, client.eventRetries, client.dialSocket = newRetryQueue(1), newRetryQueue(1), config.DialStream
+	if client.dialSocket == nil {
+		client.dialSocket = new(resolver.Dialer).DialContext
+	}
 	client.eventRetries.removeLimit()
 	client.preferredSite.resolved = make(chan struct{})
 	return client

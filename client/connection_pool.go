@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"strings"
@@ -11,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/base/resolver"
 )
 
 const (
@@ -58,13 +59,13 @@ func NewConnectionPool(config *tls.Config) *ConnectionPool {
 func newTransportSet(config *tls.Config) *transportSet {
 	config = cloneTLSConfig(config)
 	transport := &http.Transport{
-		DialContext: (&net.Dialer{Timeout: nodeConnectionTimeout}).DialContext, TLSClientConfig: config, TLSHandshakeTimeout: nodeConnectionTimeout,
+		DialContext: (&resolver.Dialer{Timeout: nodeConnectionTimeout}).DialContext, TLSClientConfig: config, TLSHandshakeTimeout: nodeConnectionTimeout,
 		MaxConnsPerHost: maxHTTPConnections, MaxIdleConnsPerHost: maxHTTPConnections, IdleConnTimeout: httpIdleTimeout, DisableCompression: true,
 	}
 	events := transport.Clone()
 	events.MaxConnsPerHost, events.MaxIdleConnsPerHost = 0, maxIdleEventConnections
 	exports := transport.Clone()
-	exports.DialContext = (&net.Dialer{Timeout: nodeConnectionTimeout, Control: limitReceiveBuffer}).DialContext
+	exports.DialContext = (&resolver.Dialer{Timeout: nodeConnectionTimeout, Control: limitReceiveBuffer}).DialContext
 	return &transportSet{tlsConfig: config, calls: transport, events: events, batches: events.Clone(), exports: exports, probes: transport.Clone()}
 }
 

@@ -5,11 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/escrowd/escrowd/internal/base/resolver"
 )
 
 // lookupTimeout bounds the lookup of a node's name, which a client outside its network may not resolve.
@@ -55,8 +56,8 @@ func haveSameAddress(ctx context.Context, firstURL, secondURL string) bool {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	// A name that does not resolve has no address in common.
-	firstAddresses, _ := net.DefaultResolver.LookupHost(ctx, first.Hostname())
-	secondAddresses, _ := net.DefaultResolver.LookupHost(ctx, second.Hostname())
+	firstAddresses, _ := resolver.LookupHost(ctx, first.Hostname())
+	secondAddresses, _ := resolver.LookupHost(ctx, second.Hostname())
 	return slices.ContainsFunc(firstAddresses, func(address string) bool { return slices.Contains(secondAddresses, address) })
 }
 

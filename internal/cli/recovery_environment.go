@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/escrowd/escrowd/client"
+	"github.com/escrowd/escrowd/internal/base/resolver"
 	"github.com/escrowd/escrowd/internal/cluster/config"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
@@ -38,7 +38,7 @@ func (flags *remoteFlags) newCoordinator(ctx context.Context, file *config.File)
 		return nil, fmt.Errorf("--timeout=%s must be positive", flags.timeout)
 	}
 	token, err := readToken(flags.tokenFile)
-	transport := &http.Transport{DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext}
+	transport := &http.Transport{DialContext: (&resolver.Dialer{Timeout: connectTimeout}).DialContext}
 	if err == nil && file.Security != nil {
 		transport.TLSClientConfig, err = readTLSConfig("--ca-file", cmp.Or(flags.caFile, file.ResolvePath(file.Security.CAFile)))
 	}

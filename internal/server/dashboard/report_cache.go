@@ -2,7 +2,6 @@ package dashboard
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/escrowd/escrowd/internal/base/resolver"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
@@ -128,11 +128,11 @@ func (cache *reportCache) startRound(cluster *topology.Cluster, authorization st
 func (cache *reportCache) getSource(nodeName string) *reportSource {
 	source := cache.sources[nodeName]
 	if source == nil {
-		source = &reportSource{transport: &http.Transport{IdleConnTimeout: fetchTimeout}}
+		dialer := &resolver.Dialer{Timeout: fetchTimeout}
+		source = &reportSource{transport: &http.Transport{DialContext: dialer.DialContext, IdleConnTimeout: fetchTimeout}}
 		// Each connection takes a new configuration, which follows a replaced certificate authority.
 		source.transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-			dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: fetchTimeout}, Config: cache.credentials.GetPeerConfig(nodeName)}
-			return dialer.DialContext(ctx, network, address)
+			return dialer.DialTLS(ctx, network, address, cache.credentials.GetPeerConfig(nodeName))
 		}
 		cache.sources[nodeName] = source
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/escrowd/escrowd/client"
 	"github.com/escrowd/escrowd/internal/base/linestream"
+	"github.com/escrowd/escrowd/internal/base/resolver"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 	"github.com/escrowd/escrowd/internal/server/rawio"
@@ -147,7 +148,7 @@ func (upstream *upstream) findPreferredSite() string {
 }
 
 func dialRawSocket(ctx context.Context, network, address string) (net.Conn, error) {
-	socket, err := (&net.Dialer{}).DialContext(ctx, network, address)
+	socket, err := (&resolver.Dialer{}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

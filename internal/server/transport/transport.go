@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/escrowd/escrowd/internal/base/resolver"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -135,7 +136,7 @@ func New(config Config) *Transport {
 		getClusterVersion:   config.GetClusterVersion,
 	}
 	if transport.dialContext = config.dialContext; config.dialContext == nil {
-		transport.dialContext = (&net.Dialer{KeepAlive: -1}).DialContext
+		transport.dialContext = (&resolver.Dialer{KeepAlive: -1}).DialContext
 	}
 	transport.absenceLogLimiter = rate.NewLimiter(rate.Every(absenceLogInterval), 1)
 	transport.timeoutLogLimiter = rate.NewLimiter(rate.Every(time.Second), timeoutLogBurst)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/resolver"
 	"github.com/escrowd/escrowd/internal/tools/devcluster"
 	"github.com/escrowd/escrowd/internal/tools/loadgen"
 	"github.com/escrowd/escrowd/internal/tools/workload"
@@ -96,7 +97,7 @@ type monitorClient struct {
 
 func (cluster *Cluster) newMonitorClient(timeout time.Duration) *monitorClient {
 	return &monitorClient{&cluster.Target, &http.Client{
-		Timeout: timeout, Transport: &http.Transport{TLSClientConfig: cluster.TLS},
+		Timeout: timeout, Transport: &http.Transport{DialContext: new(resolver.Dialer).DialContext, TLSClientConfig: cluster.TLS},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 }

@@ -3,7 +3,6 @@ package loadgen
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -11,6 +10,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/escrowd/escrowd/internal/base/resolver"
 )
 
 const (
@@ -96,12 +97,7 @@ func (pool *connectionPool) dial(ctx context.Context) (*connection, error) {
 	if !pool.beginDial() {
 		return nil, errNoConnection
 	}
-	dialer := &net.Dialer{Timeout: exchangeTimeout}
-	dialContext := dialer.DialContext
-	if pool.target.TLS != nil {
-		dialContext = (&tls.Dialer{NetDialer: dialer, Config: pool.target.TLS}).DialContext
-	}
-	conn, err := dialContext(ctx, "tcp", pool.address)
+	conn, err := (&resolver.Dialer{Timeout: exchangeTimeout}).DialTLS(ctx, "tcp", pool.address, pool.target.TLS)
 	pool.endDial(err)
 	if err != nil {
 		return nil, err
