@@ -37,7 +37,7 @@ func (pool *Pool) yieldPlacedDescendants(yield func(*Pool) bool) {
 		minRank, maxRank = minRank&^parentHashMask, maxRank|parentHashMask
 	}
 	isPlaced := func(name string) bool { return len(pool.ledger.GetPool(name).GetSale().GetPlacement().SiteWeights) > 0 }
-	for key := range pool.ledger.rows.GetIndex(placedChildIndex).RangeKeysBetween(minRank, maxRank) {
+	for key := range pool.ledger.rows.GetIndexOfPrefix(placedChildIndex, saleRowPrefix[0]).RangeKeysBetween(minRank, maxRank) {
 		candidate := pool.ledger.GetPool(getPoolName(key))
 		level := slices.Index(candidate.GetAncestors(), pool.Name)
 		if level >= 0 && !candidate.IsDeleted() && isPlaced(candidate.Name) && !slices.ContainsFunc(candidate.GetAncestors()[:level], isPlaced) && !yield(candidate) {

@@ -77,7 +77,7 @@ func (ledger *Ledger) decodePool(rowKey, value string) *Pool {
 	if saleValue, found := ledger.rows.Get(saleRowPrefix + pool.Name); found {
 		pool.saleRow, _ = decodeSaleRow(saleValue)
 	}
-	for linkKey := range ledger.rows.GetIndex(linkIndex).RangeKeys(hashPoolName(pool.Name)) {
+	for linkKey := range ledger.rows.GetIndexOfPrefix(linkIndex, linkRowPrefix[0]).RangeKeys(hashPoolName(pool.Name)) {
 		if getPoolName(linkKey) == pool.Name {
 			linkValue, _ := ledger.rows.Get(linkKey)
 			link := pool.addLink(decodePeer(linkKey[len(linkRowPrefix):]))

@@ -25,8 +25,9 @@ func writeCheckpointFile(fs disk.FS, saved *checkpoint, rows rowTable) (rowBytes
 		isOpen := yield(msgp.AppendBytesHeader(prefix, uint32(rowBytes)))
 		var part []byte
 		var rowCount int
+		var startKey string
 		for rowOffset := 0; isOpen && rowOffset < rows.CountRows(); rowOffset += rowCount {
-			part, rowCount = rows.encodePart(part, rowOffset, checkpointPartBytes)
+			part, rowCount, startKey = rows.encodePart(part, startKey, checkpointPartBytes)
 			isOpen = yield(part)
 		}
 		if isOpen {

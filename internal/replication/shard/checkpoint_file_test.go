@@ -14,7 +14,7 @@ import (
 func rankTestRow(_, _ string) rowtable.Rank { return rowtable.Rank{} }
 
 func (t rowTable) encode() []byte {
-	data, _ := t.encodePart(nil, 0, math.MaxInt)
+	data, _, _ := t.encodePart(nil, "", math.MaxInt)
 	return data
 }
 

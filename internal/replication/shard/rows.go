@@ -14,26 +14,23 @@ type rowTable struct{ *rowtable.Table }
 
 func newRowTable(rankRow rowtable.RankFunc) rowTable { return rowTable{rowtable.New(rankRow)} }
 
-// encodePart overwrites buffer with a batch that puts the rows from rowOffset on. It ends with the row that reaches
-// targetSize.
-func (t rowTable) encodePart(buffer []byte, rowOffset, targetSize int) (data []byte, rowCount int) {
-	firstKey, found := t.GetKeyAt(rowOffset)
-	if !found {
-		return nil, 0
-	}
+// encodePart overwrites buffer with a batch that puts the rows from startKey on. It ends with the row that reaches
+// targetSize. The next part starts at nextKey.
+func (t rowTable) encodePart(buffer []byte, startKey string, targetSize int) (data []byte, rowCount int, nextKey string) {
 	data = buffer[:0]
-	for key, value := range t.RangeRows(firstKey) {
-		data = appendOperation(data, operationPutRow, key, []byte(value))
+	var lastKey string
+	for key, value := range t.RangeRowViews(startKey) {
+		data, lastKey = appendOperation(data, operationPutRow, key, value), key
 		if rowCount++; len(data) >= targetSize {
 			break
 		}
 	}
-	return data, rowCount
+	return data, rowCount, lastKey + "\x00"
 }
 
 // getEncodedSize returns the total size of the parts. It must not run on the event loop.
 func (t rowTable) getEncodedSize() (size int) {
-	for key, value := range t.RangeRows("") {
+	for key, value := range t.RangeRowViews("") {
 		size += getOperationSize(len(key), len(value))
 	}
 	return size

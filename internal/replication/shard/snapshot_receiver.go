@@ -85,7 +85,7 @@ func (r *replica) advanceDownload() {
 	d, records := r.download, r.state.records
 	isComplete := d.image != nil && records.GetLength() >= d.image.state.recordLength
 	switch {
-	case isComplete && !d.isInstalling && !r.checkpointer.isWriting && estimateRowBytes(d.image.state.rows) <= r.manager.getWritableBytes():
+	case isComplete && !d.isInstalling && !r.checkpointer.isWriting && estimateRowBytes(d.image.state.rows.GetSize()) <= r.manager.getWritableBytes():
 		r.manager.setError(r.manager.wrapShardError(r.shard, r.installImage()))
 	case r.manager.clock < d.nextRequestAt:
 	case isComplete || d.isDecoding:

@@ -38,6 +38,9 @@ type upload struct {
 	image    image
 	rows     rowTable
 	deadline time.Duration
+	// nextKey starts the rows from nextRowOffset on.
+	nextRowOffset int
+	nextKey       string
 }
 
 // snapshotProgress holds the highest offsets that a follower has requested since its match last rose. A follower that
@@ -139,7 +142,23 @@ func (s *supervisor) readImageChunk(request *chunkRequest, chunkBytes int) (*chu
 		response.Offset = min(request.Offset, response.TotalSize)
 	}
 	part := s.upload.image
-	part.Rows, _ = s.upload.rows.encodePart(nil, int(response.Offset), chunkBytes)
+	part.Rows = s.upload.encodeRows(int(response.Offset), chunkBytes)
 	response.Data = appendEncoding(nil, &part)
 	return response, nil
+}
+
+// encodeRows searches for rowOffset only if the request does not continue the previous one.
+func (u *upload) encodeRows(rowOffset, chunkBytes int) []byte {
+	if rowOffset != u.nextRowOffset {
+		key, found := u.rows.GetKeyAt(rowOffset)
+		if !found {
+			return nil
+		}
+		u.nextKey = key
+	}
+	data, rowCount, nextKey := u.rows.encodePart(nil, u.nextKey, chunkBytes)
+	if u.nextRowOffset = rowOffset + rowCount; rowCount > 0 {
+		u.nextKey = nextKey
+	}
+	return data
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/escrowd/escrowd/internal/storage/disk"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
+	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
 
 // The voters of a shard store the same bytes, so their disks fill together, and a failed write stops a node. A shard therefore
@@ -67,16 +68,23 @@ func (m *ReplicaManager) loadSpaceBudget() {
 	}
 }
 
+// minEstimatedHeadroom dwarfs the excess of GetMaxSize. The exact size would apply the queued rows on the event loop.
+const minEstimatedHeadroom = 256 << 20
+
 func (m *ReplicaManager) measureRows() {
 	for _, r := range m.replicas {
-		if rows := r.state.rows; rows.Table != nil {
-			r.checkpointer.currentRowBytes = estimateRowBytes(rows)
+		switch rows := r.state.rows; {
+		case rows.Table == nil:
+		case m.space.headroomBytes > minEstimatedHeadroom:
+			r.checkpointer.currentRowBytes = estimateRowBytes(rows.GetMaxSize())
+		default:
+			r.checkpointer.currentRowBytes = estimateRowBytes(rows.GetSize())
 		}
 	}
 }
 
-func estimateRowBytes(rows rowTable) int64 {
-	return rows.CountBytes() + rowOverheadBytes*int64(rows.CountRows())
+func estimateRowBytes(size rowtable.Size) int64 {
+	return size.ByteCount + rowOverheadBytes*int64(size.RowCount)
 }
 
 // advanceSpaceBudget measures off the event loop, which a frozen disk must not block.

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
@@ -27,7 +29,7 @@ func (s *state) applyBatch(data []byte) error {
 		case operationPutRow:
 			s.rows.Put(key, value)
 		case operationDeleteRow:
-			s.rows.Delete(string(key))
+			s.rows.Delete(msgp.UnsafeString(key))
 		case operationAppendChunk:
 			return s.applyChunk(value)
 		case operationPutRecord:

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestCountBytesEqualsTheSizeOfTheRows(t *testing.T) {
+func TestByteCountEqualsTheSizeOfTheRows(t *testing.T) {
 	random, rankRow := rand.New(rand.NewPCG(1, 0)), func(string, string) Rank { return Rank{} }
 	table := New(rankRow)
 	for step := range 5000 {
@@ -28,8 +28,8 @@ func TestCountBytesEqualsTheSizeOfTheRows(t *testing.T) {
 		for key, value := range table.RangeRows("") {
 			expected += int64(len(key) + len(value))
 		}
-		if table.CountBytes() != expected {
-			t.Fatalf("step=%d: byteCount=%d, expected %d", step, table.CountBytes(), expected)
+		if table.GetSize().ByteCount != expected {
+			t.Fatalf("step=%d: byteCount=%d, expected %d", step, table.GetSize().ByteCount, expected)
 		}
 	}
 }

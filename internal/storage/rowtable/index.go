@@ -2,6 +2,7 @@ package rowtable
 
 import (
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"strings"
 
@@ -20,6 +21,13 @@ type storedEntry struct {
 }
 
 func makeEntry(entry Entry) storedEntry { return storedEntry{entry, makeSortKey(entry.Key)} }
+
+// makeSortKey returns the start of key. A comparison that it decides would otherwise miss the cache to read the key.
+func makeSortKey(key string) uint64 {
+	var head [8]byte
+	copy(head[:], key)
+	return binary.BigEndian.Uint64(head[:])
+}
 
 func compareEntries(left, right storedEntry) int {
 	switch {
@@ -45,8 +53,11 @@ func (index Index) Clone() Index { return Index{index.entries.Copy()} }
 // Insert adds entry, unless it is present.
 func (index Index) Insert(entry Entry) { index.entries.Set(makeEntry(entry)) }
 
-// Delete removes entry, if it is present.
-func (index Index) Delete(entry Entry) { index.entries.Delete(makeEntry(entry)) }
+// Delete removes entry, and reports whether it was present.
+func (index Index) Delete(entry Entry) (found bool) {
+	_, found = index.entries.Delete(makeEntry(entry))
+	return found
+}
 
 // CountEntries returns the size of the index.
 func (index Index) CountEntries() int { return index.entries.Len() }

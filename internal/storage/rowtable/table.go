@@ -5,6 +5,7 @@ package rowtable
 import (
 	"iter"
 	"maps"
+	"strings"
 )
 
 // MaxIndexCount is the number of secondary indexes of a Table.
@@ -60,20 +61,41 @@ func (table *Table) Get(key string) (value string, found bool) {
 		value, found = table.shortRows[key[0]]
 		return value, found
 	}
-	row, found := table.queue.getCurrentTree().rows.Get(makeRow(key, len(key)))
-	return row.getValue(), found
+	stored, found := table.queue.getValue(key)
+	return string(stored), found
 }
 
+// Size is the number of rows, and the total size of their keys and values.
+type Size struct {
+	RowCount  int
+	ByteCount int64
+}
+
+func (size Size) add(other Size) Size {
+	return Size{size.RowCount + other.RowCount, size.ByteCount + other.ByteCount}
+}
+
+// GetSize applies the queued writes.
+func (table *Table) GetSize() Size { return table.queue.getCurrentTree().size }
+
+// GetMaxSize waits for no write. It exceeds GetSize by at most a few MiB.
+func (table *Table) GetMaxSize() Size { return table.queue.getMaxSize() }
+
 // CountRows returns the number of rows.
-func (table *Table) CountRows() int { return table.queue.getCurrentTree().rows.Len() }
+func (table *Table) CountRows() int { return table.GetSize().RowCount }
 
-// CountBytes returns the total size of the keys and values.
-func (table *Table) CountBytes() int64 { return table.queue.getCurrentTree().byteCount }
-
-// GetKeyAt returns the key that rowOffset other keys precede.
+// GetKeyAt returns the key that rowOffset other keys precede. Its time is proportional to the number of pages before it.
 func (table *Table) GetKeyAt(rowOffset int) (key string, found bool) {
-	row, found := table.queue.getCurrentTree().rows.GetAt(rowOffset)
-	return row.getKey(), found
+	for _, partition := range &table.queue.getCurrentTree().partitions {
+		if partition == nil {
+			continue
+		}
+		if rowOffset < partition.rowCount {
+			return strings.Clone(partition.getKeyAt(rowOffset)), true
+		}
+		rowOffset -= partition.rowCount
+	}
+	return "", false
 }
 
 // Put copies a row into the table.
@@ -99,9 +121,36 @@ func (table *Table) Delete(key string) {
 // RangeRows yields the rows whose keys are at least start, in key order. The table must not change meanwhile.
 func (table *Table) RangeRows(start string) iter.Seq2[string, string] {
 	return func(yield func(key, value string) bool) {
-		table.queue.getCurrentTree().rows.Ascend(makeRow(start, len(start)), func(row storedRow) bool { return yield(row.getKey(), row.getValue()) })
+		for key, value := range table.RangeRowViews(start) {
+			if !yield(strings.Clone(key), string(value)) {
+				return
+			}
+		}
 	}
+}
+
+// RangeRowViews is RangeRows without copies. A key and a value are valid until the next write, and must not be modified.
+func (table *Table) RangeRowViews(start string) iter.Seq2[string, []byte] {
+	return func(yield func(key string, value []byte) bool) {
+		table.queue.getCurrentTree().visitRankedRows(start, func(key string, stored []byte) bool {
+			value, _ := splitRank(stored)
+			return yield(key, value)
+		})
+	}
+}
+
+// CloneKeys returns a copy-on-write map that has the keys which start with prefix. Its values have no meaning.
+func (table *Table) CloneKeys(prefix byte) *SortedMap {
+	if partition := table.queue.getTreeForPartition(int(prefix)).partitions[prefix]; partition != nil {
+		return partition.Clone()
+	}
+	return &SortedMap{}
 }
 
 // GetIndex returns the index that bit id of Rank.Indexes defines. It is valid until the next write, and the caller may modify only a clone of it.
 func (table *Table) GetIndex(id int) Index { return table.queue.getCurrentTree().indexes[id] }
+
+// GetIndexOfPrefix is GetIndex for an index whose keys all start with prefix. It leaves the writes queued unless one has that prefix.
+func (table *Table) GetIndexOfPrefix(id int, prefix byte) Index {
+	return table.queue.getTreeForPartition(int(prefix)).indexes[id]
+}

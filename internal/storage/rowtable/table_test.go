@@ -147,7 +147,7 @@ func TestReplacedRowsMatchMaps(t *testing.T) {
 }
 
 func TestRepeatedReplacementAllocatesNothing(t *testing.T) {
-	tree, key, value := newRowTree(rankByLength), []byte("key"), []byte("ab")
+	tree, key, value := newRowTree(rankByLength), "key", []byte("ab")
 	tree.putRow(key, value)
 	if count := testing.AllocsPerRun(10, func() { tree.putRow(key, value) }); count != 0 {
 		t.Fatalf("putRow has allocationCount=%v, expected 0", count)
@@ -156,8 +156,8 @@ func TestRepeatedReplacementAllocatesNothing(t *testing.T) {
 
 func TestBackgroundBatchesKeepTheOrderOfWrites(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
-		modeled, keyCount := modeledTable{New(rankByLength), map[string]string{}}, rapid.IntRange(1, 50).Draw(t, "keyCount")
-		writeCount := maxQueuedWrites*rapid.IntRange(1, 4).Draw(t, "batchCount") + rapid.IntRange(-1, 2).Draw(t, "extraWriteCount")
+		modeled, keyCount := modeledTable{New(rankByLength), map[string]string{}}, rapid.SampledFrom([]int{1, 50, maxQueuedKeys, maxQueuedKeys + 50}).Draw(t, "keyCount")
+		writeCount := maxQueuedKeys*rapid.IntRange(1, 4).Draw(t, "batchCount") + rapid.IntRange(-1, 2).Draw(t, "extraWriteCount")
 		for index := range writeCount {
 			if key, value := strconv.Itoa(index%keyCount), strconv.Itoa(index%997); index%7 == 0 {
 				modeled.table.Delete(key)
@@ -167,6 +167,25 @@ func TestBackgroundBatchesKeepTheOrderOfWrites(t *testing.T) {
 				modeled.expected[key] = value
 			}
 		}
+		if bound, size := modeled.table.GetMaxSize(), modeled.table.GetSize(); bound.RowCount < size.RowCount || bound.ByteCount < size.ByteCount {
+			t.Fatalf("bound=%v is below size=%v", bound, size)
+		}
 		modeled.checkContents(t)
 	})
+}
+
+func TestPointReadsAndRepeatedWritesLeaveTheTreeUnchanged(t *testing.T) {
+	table := New(rankByLength)
+	table.Put([]byte("s1"), []byte("x"))
+	table.CountRows()
+	for index := range 4 * maxQueuedKeys {
+		expected := strconv.Itoa(index % 1000)
+		table.Put([]byte("p1"), []byte(expected))
+		if value, _ := table.Get("p1"); value != expected || table.GetIndexOfPrefix(1, 's').CountEntries() != 1 || table.GetMaxSize().RowCount != 2 {
+			t.Fatalf("index=%d: value=%q and maxSize=%v, expected %q, 2 rows and 1 applied index entry", index, value, table.GetMaxSize(), expected)
+		}
+	}
+	if entryCount := table.GetIndexOfPrefix(1, 'p').CountEntries(); entryCount != 2 {
+		t.Fatalf("entryCount=%d, expected 2", entryCount)
+	}
 }

@@ -1,44 +1,50 @@
 package rowtable
 
 import (
-	"bytes"
+	"encoding/binary"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
-	"github.com/tidwall/btree"
+	"strings"
 )
 
 // rowTree holds the rows of a Table and their indexes, but for its queued writes.
 type rowTree struct {
-	rows    *btree.BTreeG[storedRow]
-	rankRow RankFunc
-	indexes [MaxIndexCount]Index
-	// mutableRows has, by the hash of their keys, rows that were replaced since the last cloneTree. Their next putRow needs neither
-	// a search of the tree nor an allocation: see journal/escrow-cpu.md.
-	mutableRows map[uint64]*mutableRow
-	byteCount   int64
+	// partitions holds the rows by the first byte of their keys, and is nil for one that has had none. Each value ends with its Rank.
+	partitions [partitionCount]*SortedMap
+	rankRow    RankFunc
+	indexes    [MaxIndexCount]Index
+	size       Size
+	buffer     []byte
+}
+
+const partitionCount = 256
+
+func getPartitionIndex(key string) int {
+	if key == "" {
+		return 0
+	}
+	return int(key[0])
 }
 
 func newRowTree(rankRow RankFunc) *rowTree {
-	tree := &rowTree{rows: btree.NewBTreeGOptions(isRowBefore, btree.Options{NoLocks: true}), rankRow: rankRow, mutableRows: map[uint64]*mutableRow{}}
+	tree := &rowTree{rankRow: rankRow}
 	for id := range tree.indexes {
 		tree.indexes[id] = newIndex()
 	}
 	return tree
 }
 
+// loadRowTree builds each index from sorted entries.
 func loadRowTree(rankRow RankFunc, putRows func(put func(key, value []byte))) *rowTree {
 	tree := newRowTree(rankRow)
-	putRows(func(key, value []byte) {
-		tree.rows.Load(makeRow(string(key)+string(value), len(key)))
-	})
+	putRows(func(key, value []byte) { tree.storeRow(viewAsString(key), value) })
 	var entries [MaxIndexCount][]storedEntry
-	tree.rows.Scan(func(row storedRow) bool {
-		tree.byteCount += row.getSize()
-		rank := tree.getRank(row)
-		for id := range entries {
-			if rank.isInIndex(id) {
-				entries[id] = append(entries[id], storedEntry{Entry{rank.Value, row.getKey()}, row.sortKey})
+	tree.visitRankedRows("", func(key string, stored []byte) bool {
+		if _, rank := splitRank(stored); rank.Indexes != 0 {
+			entry := makeEntry(Entry{rank.Value, strings.Clone(key)})
+			for id := range entries {
+				if rank.isInIndex(id) {
+					entries[id] = append(entries[id], entry)
+				}
 			}
 		}
 		return true
@@ -53,59 +59,70 @@ func loadRowTree(rankRow RankFunc, putRows func(put func(key, value []byte))) *r
 }
 
 func (tree *rowTree) cloneTree() *rowTree {
-	tree.mutableRows = map[uint64]*mutableRow{}
-	clone := &rowTree{rows: tree.rows.Copy(), rankRow: tree.rankRow, mutableRows: map[uint64]*mutableRow{}, byteCount: tree.byteCount}
+	clone := &rowTree{rankRow: tree.rankRow, size: tree.size}
+	for index, partition := range &tree.partitions {
+		if partition != nil {
+			clone.partitions[index] = partition.Clone()
+		}
+	}
 	for id, index := range tree.indexes {
 		clone.indexes[id] = index.Clone()
 	}
 	return clone
 }
 
-func (tree *rowTree) putRow(key, value []byte) {
-	hash, rank := xxhash.Sum64(key), tree.rankRow(viewAsString(key), viewAsString(value))
-	if mutable := tree.mutableRows[hash]; mutable != nil && bytes.Equal(mutable.content[:len(mutable.key)], key) {
-		tree.updateIndexes(mutable.key, mutable.rank, rank)
-		tree.byteCount += int64(len(key) + len(value) - len(mutable.content))
-		mutable.content, mutable.rank = append(mutable.content[:len(key)], value...), rank
-		return
+func (tree *rowTree) getValue(key string) (value []byte, found bool) {
+	if partition := tree.partitions[getPartitionIndex(key)]; partition != nil {
+		if value, found = partition.getValue(key); found {
+			value, _ = splitRank(value)
+		}
 	}
-	row := makeRow(string(key)+string(value), len(key))
-	previous, isReplaced := tree.rows.Set(row)
-	tree.byteCount += row.getSize() - previous.getSize()
-	if !isReplaced {
-		tree.updateIndexes(row.getKey(), Rank{}, rank)
-		return
+	return value, found
+}
+
+func (tree *rowTree) visitRankedRows(start string, visit func(key string, stored []byte) bool) {
+	for _, partition := range tree.partitions[getPartitionIndex(start):] {
+		if partition != nil && !partition.visitRows(start, visit) {
+			return
+		}
 	}
-	row.content = string(key)
-	row.mutable = &mutableRow{key: row.content, content: slices.Concat(key, value), rank: rank}
-	tree.rows.Set(row)
-	tree.mutableRows[hash] = row.mutable
-	tree.updateIndexes(row.getKey(), tree.getRank(previous), rank)
+}
+
+func (tree *rowTree) putRow(key string, value []byte) {
+	previous, current := tree.storeRow(key, value)
+	tree.updateIndexes(key, previous, current)
+}
+
+// storeRow leaves the indexes to its caller.
+func (tree *rowTree) storeRow(key string, value []byte) (previous, current Rank) {
+	partition := &tree.partitions[getPartitionIndex(key)]
+	if *partition == nil {
+		*partition = &SortedMap{}
+	}
+	current = tree.rankRow(key, viewAsString(value))
+	tree.buffer = appendRank(append(tree.buffer[:0], value...), current)
+	(*partition).replaceValue(key, tree.buffer, func(stored []byte) { previous = tree.subtractRow(key, stored) })
+	tree.size = tree.size.add(Size{1, int64(len(key) + len(value))})
+	return previous, current
 }
 
 func (tree *rowTree) deleteRow(key string) {
-	previous, found := tree.rows.Delete(makeRow(key, len(key)))
-	if !found {
-		return
+	if partition := tree.partitions[getPartitionIndex(key)]; partition != nil {
+		partition.deleteValue(key, func(stored []byte) { tree.updateIndexes(key, tree.subtractRow(key, stored), Rank{}) })
 	}
-	tree.byteCount -= previous.getSize()
-	if previous.mutable != nil {
-		delete(tree.mutableRows, xxhash.Sum64String(key))
-	}
-	tree.updateIndexes(previous.getKey(), tree.getRank(previous), Rank{})
 }
 
-func (tree *rowTree) getRank(row storedRow) Rank {
-	if row.mutable != nil {
-		return row.mutable.rank
-	}
-	return tree.rankRow(row.getKey(), row.getValue())
+func (tree *rowTree) subtractRow(key string, stored []byte) Rank {
+	value, rank := splitRank(stored)
+	tree.size = tree.size.add(Size{-1, -int64(len(key) + len(value))})
+	return rank
 }
 
 func (tree *rowTree) updateIndexes(key string, previous, current Rank) {
-	if previous == current {
+	if previous == current || previous.Indexes|current.Indexes == 0 {
 		return
 	}
+	key = strings.Clone(key)
 	for id, index := range tree.indexes {
 		if previous.Value == current.Value && previous.isInIndex(id) == current.isInIndex(id) {
 			continue
@@ -117,4 +134,21 @@ func (tree *rowTree) updateIndexes(key string, previous, current Rank) {
 			index.Insert(Entry{current.Value, key})
 		}
 	}
+}
+
+// appendRank saves the next write of the row from decoding this value. It omits the Value of a row that is in no index.
+func appendRank(value []byte, rank Rank) []byte {
+	if rank.Indexes != 0 {
+		value = binary.LittleEndian.AppendUint64(value, uint64(rank.Value))
+	}
+	return append(value, byte(rank.Indexes))
+}
+
+func splitRank(stored []byte) (value []byte, rank Rank) {
+	end := len(stored) - 1
+	if rank.Indexes = IndexSet(stored[end]); rank.Indexes != 0 {
+		end -= 8
+		rank.Value = int64(binary.LittleEndian.Uint64(stored[end:]))
+	}
+	return stored[:end:end], rank
 }
