@@ -28,11 +28,10 @@ func TestSweepRemovesCartsAndOlderRowsOfDeletedPools(t *testing.T) {
 	shard.expectCode(protocol.CodeOK, makeCart("live", hourMillis, "a", "kept"))
 	for _, pool := range []string{"a", "kept"} {
 		shard.expectCode(protocol.CodeOK, protocol.Request{Operation: protocol.OperationGrant, ID: pool, Pool: pool, Quantity: 1, TTLMillis: hourMillis})
-		for key, value := range shard.rows.Clone().RangeRows("h") {
-			if strings.HasPrefix(key, "h\x00") && key[8:] == pool { // Format 5 has no deadline in the key, and names no pool.
-				expiryMillis, _, _ := msgp.ReadInt64Bytes([]byte(value))
+		for key := range shard.rows.Clone().RangeRows("h") {
+			if strings.HasPrefix(key, "h\x01") && key[10:] == pool { // Format 5 has no deadline in the key, and names no pool.
 				shard.DeleteRow(key)
-				shard.PutRow("h"+pool, msgp.AppendInt64(nil, expiryMillis))
+				shard.PutRow("h"+pool, msgp.AppendInt64(nil, shard.allocator.ledger.GetEarliestExpiry().Milliseconds()))
 			}
 		}
 	}

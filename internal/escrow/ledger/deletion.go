@@ -3,8 +3,6 @@ package ledger
 import (
 	"strings"
 
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
@@ -89,7 +87,7 @@ func (ledger *Ledger) SweepHolds(rowCount int) error {
 			ledger.sweep.nextSuffix = suffix
 			return nil
 		}
-		expiryMillis, pool, _ := msgp.ReadInt64Bytes([]byte(value))
+		expiryMillis, pool, _ := decodeHoldRow(key, value)
 		if len(pool) > 0 && !ledger.isPoolDeleted(pool) {
 			continue
 		}

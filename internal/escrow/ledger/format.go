@@ -36,7 +36,7 @@ const (
 	linkRowPrefix          = "l" // + big-endian peer + pool name: LinkRow
 	handoffRowPrefix       = "o" // + grant id, or the GetHandoffKey of a detached one's target: HandoffRow
 	cartReleaseRowPrefix   = "r" // + grant id: CartReleaseRow
-	holdRowPrefix          = "h" // + digits (see makeHoldEntry) + id: Record.DeadlineMillis and the name of its first pool. Before format 6, + id: only Record.ExpiresAtMillis
+	holdRowPrefix          = "h" // + digits of Record.DeadlineMillis + id: the name of its first pool. hold_queue.go has the rows of earlier releases
 	clockRowPrefix         = "t" // ClockRow
 	deletionRowPrefix      = "d" // DeletionRow
 	saleRowPrefix          = "s" // + pool name: whether the shard is announcing it, then a protocol.Sale

@@ -5,10 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-	"github.com/tinylib/msgp/msgp"
-
-	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/storage/rowtable"
 )
@@ -27,49 +23,25 @@ func (record *Record) GetDeadlineMillis() int64 {
 // AddHold puts an id into the expiry index.
 func (ledger *Ledger) AddHold(id string, record *Record) {
 	entry := makeHoldEntry(id, record)
-	ledger.holds.Insert(entry)
+	ledger.holds.insertEntry(entry)
 	ledger.SaveClock()
 	if index := slices.Index(ledger.poppedHolds[id], entry.Key); index >= 0 {
 		ledger.poppedHolds[id] = slices.Delete(ledger.poppedHolds[id], index, index+1)
 		ledger.poppedRowCount--
 	}
-	ledger.buffer = append(msgp.AppendInt64(ledger.buffer[:0], entry.Rank), record.GetFirstItem().Pool...)
+	ledger.buffer = appendHoldValue(ledger.buffer[:0], entry, record.GetFirstItem().Pool)
 	ledger.store.PutRow(entry.Key, ledger.buffer)
-}
-
-// A hold's key has digits before its id: the low bits of its deadline, so that replicas add and remove rows in few places of
-// their tree, which are cached; then a hash, so that the key's first 8 bytes decide its comparisons. A digit has 7 bits,
-// which keeps a cursor valid UTF-8. No id starts with digitsMarker.
-const (
-	digitsMarker = 0
-	digitCount   = 6
-	hashBitCount = 14
-)
-
-func makeHoldEntry(id string, record *Record) rowtable.Entry {
-	if record.DeadlineMillis == 0 {
-		return rowtable.Entry{Rank: record.ExpiresAtMillis, Key: holdRowPrefix + id}
-	}
-	number := uint64(record.DeadlineMillis)<<hashBitCount | xxhash.Sum64String(id)>>(64-hashBitCount)
-	digits := [1 + digitCount]byte{digitsMarker}
-	for index := range digitCount {
-		digits[digitCount-index] = byte(number>>(7*index)) & 0x7f
-	}
-	return rowtable.Entry{Rank: record.DeadlineMillis, Key: holdRowPrefix + string(digits[:]) + id}
-}
-
-// getHoldID takes a hold's key without holdRowPrefix.
-func getHoldID(suffix string) string {
-	if len(suffix) > digitCount && suffix[0] == digitsMarker {
-		return suffix[1+digitCount:]
-	}
-	return suffix
 }
 
 // RemoveHold takes an id out of the expiry index. That includes a popped row whose record a deletion has dropped.
 func (ledger *Ledger) RemoveHold(id string, record *Record) {
 	if entry := makeHoldEntry(id, record); !slices.Contains(ledger.poppedHolds[id], entry.Key) {
 		ledger.removeHoldRow(entry)
+	}
+	if ledger.holds.indexed.CountEntries() > 0 { // The record does not show which release has written the row.
+		if entry := makeFormat6HoldEntry(id, record); ledger.holds.indexed.Contains(entry) {
+			ledger.removeHoldRow(entry)
+		}
 	}
 	ledger.removePoppedHold(id)
 }
@@ -83,20 +55,15 @@ func (ledger *Ledger) removePoppedHold(id string) {
 }
 
 func (ledger *Ledger) removeHoldRow(entry rowtable.Entry) {
-	ledger.holds.Delete(entry)
+	ledger.holds.deleteEntry(entry)
 	ledger.store.DeleteRow(entry.Key)
 }
 
 // CountHolds returns the number of holds that have a row, including those whose expiry waits.
-func (ledger *Ledger) CountHolds() int { return ledger.holds.CountEntries() + ledger.poppedRowCount }
+func (ledger *Ledger) CountHolds() int { return ledger.holds.countEntries() + ledger.poppedRowCount }
 
 // GetEarliestExpiry returns the shard time at which PopDueHold next returns a hold, or deadline.Never.
-func (ledger *Ledger) GetEarliestExpiry() time.Duration {
-	if entry, found := ledger.holds.GetFirst(); found {
-		return time.Duration(entry.Rank) * time.Millisecond
-	}
-	return deadline.Never
-}
+func (ledger *Ledger) GetEarliestExpiry() time.Duration { return ledger.holds.getEarliestTime() }
 
 // PopDueHold returns a hold that may be due at shardTime, once. Its row stays until it is released, so
 // a new leader finds it again.
@@ -104,9 +71,9 @@ func (ledger *Ledger) PopDueHold(shardTime time.Duration) (id string, isDue bool
 	if ledger.GetEarliestExpiry() > shardTime {
 		return "", false
 	}
-	entry, _ := ledger.holds.PopFirst()
-	id = getHoldID(entry.Key[len(holdRowPrefix):])
-	ledger.poppedHolds[id] = append(ledger.poppedHolds[id], entry.Key)
+	key := ledger.holds.popFirstKey()
+	id = getHoldID(key[len(holdRowPrefix):])
+	ledger.poppedHolds[id] = append(ledger.poppedHolds[id], key)
 	ledger.poppedRowCount++
 	return id, true
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/tinylib/msgp/msgp"
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/testing/propertytest"
@@ -29,6 +30,14 @@ func TestEveryHoldHasARowThatIsDueByItsDeadline(t *testing.T) {
 				if id := ids.Draw(t, "id"); records[id] == nil {
 					records[id] = &Record{Pool: poolName, DeadlineMillis: millis.Draw(t, "deadline")}
 					ledger.AddHold(id, records[id])
+				}
+			},
+			"addInFormat6": func(t *rapid.T) {
+				if id := ids.Draw(t, "id"); records[id] == nil {
+					records[id] = &Record{Pool: poolName, DeadlineMillis: millis.Draw(t, "deadline")}
+					entry := makeFormat6HoldEntry(id, records[id])
+					store.PutRow(entry.Key, appendHoldValue(nil, entry, poolName))
+					ledger = loadLedger(t, store)
 				}
 			},
 			"extend": func(t *rapid.T) {
@@ -58,7 +67,7 @@ func TestEveryHoldHasARowThatIsDueByItsDeadline(t *testing.T) {
 		for id := range ledger.poppedHolds {
 			isPopped[id] = true
 		}
-		for ledger.holds.CountEntries() > 0 {
+		for ledger.holds.countEntries() > 0 {
 			now := ledger.GetEarliestExpiry()
 			id, _ := ledger.PopDueHold(now)
 			if record := records[id]; record != nil && !isPopped[id] && now.Milliseconds() > record.DeadlineMillis {
@@ -77,11 +86,24 @@ func TestEveryHoldHasARowThatIsDueByItsDeadline(t *testing.T) {
 
 func TestHoldKeysAscendWithTheirDeadlines(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
-		deadline := rapid.Int64Range(1, 1<<26).Draw(t, "deadline")
+		deadline := rapid.Int64Range(1, 2*initialShardTime.Milliseconds()).Draw(t, "deadline")
 		earlier := makeHoldEntry("z", &Record{DeadlineMillis: deadline})
-		later := makeHoldEntry("a", &Record{DeadlineMillis: deadline + rapid.Int64Range(1, 1<<26).Draw(t, "delay")})
-		if earlier.Key >= later.Key {
-			t.Fatalf("key=%q does not precede key=%q", earlier.Key, later.Key)
+		later := makeHoldEntry("a", &Record{DeadlineMillis: deadline + rapid.Int64Range(1, 1<<40).Draw(t, "delay")})
+		if earlier.Key >= later.Key || decodeHoldDeadline(earlier.Key) != deadline {
+			t.Fatalf("key=%q does not precede key=%q, or lacks deadline=%d", earlier.Key, later.Key, deadline)
 		}
 	})
+}
+
+func TestRemoveHoldDeletesTheRowOfFormat6(t *testing.T) {
+	store, record := newMemoryStore(), &Record{Pool: poolName, DeadlineMillis: 1<<42 + 5000}
+	store.PutRow("h\x00\x00\x00'\b\x1dkorder-1", msgp.AppendInt64(nil, record.DeadlineMillis))
+	ledger := loadLedger(t, store)
+	if expiry := ledger.GetEarliestExpiry(); expiry.Milliseconds() != record.DeadlineMillis {
+		t.Fatalf("earliestExpiry=%v, expected deadlineMillis=%d", expiry, record.DeadlineMillis)
+	}
+	ledger.RemoveHold("order-1", record)
+	if ids, _ := ledger.ListHolds("", 1); len(ids) > 0 || ledger.CountHolds() > 0 {
+		t.Fatalf("ids=%q and holdCount=%d, expected none", ids, ledger.CountHolds())
+	}
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// preloadIndex has the rows that Load decodes: the kinds whose number is bounded, and invalid rows.
 	preloadIndex = iota
-	// expiryIndex ranks holds by the time in their rows.
+	// expiryIndex ranks the holds of earlier releases by the time in their rows.
 	expiryIndex
 	// linkIndex ranks links by pool.
 	linkIndex
@@ -27,8 +27,10 @@ const (
 // RankRow is the rowtable.RankFunc of a Store's rows.
 func RankRow(key, value string) rowtable.Rank {
 	switch {
+	case isOrderedHold(key):
+		return rowtable.Rank{}
 	case strings.HasPrefix(key, holdRowPrefix):
-		if expiresAtMillis, _, err := msgp.ReadInt64Bytes([]byte(value)); err == nil {
+		if expiresAtMillis, _, err := decodeHoldRow(key, value); err == nil {
 			return rowtable.Rank{Value: expiresAtMillis, Indexes: 1 << expiryIndex}
 		}
 	case strings.HasPrefix(key, retentionRowPrefix):

@@ -32,8 +32,8 @@ type Ledger struct {
 	rows         *rowtable.Table
 	// pools holds those that were used in this term.
 	pools map[string]*Pool
-	// holds is a copy of expiryIndex that runs ahead of the committed rows, and lacks the holds that were popped.
-	holds rowtable.Index
+	// holds lacks the holds that were popped.
+	holds holdQueue
 	// poppedHolds has, by id, the row keys that were popped and not yet removed. A deletion can leave an id several rows.
 	poppedHolds    map[string][]string
 	poppedRowCount int
@@ -69,7 +69,7 @@ func Load(store Store) (*Ledger, error) {
 	ledger := &Ledger{
 		store: store, incarnations: map[topology.ShardID]uint64{}, rows: rows, pools: map[string]*Pool{},
 		poppedHolds: map[string][]string{}, cartReleases: map[string]*CartReleaseRow{}, childRows: map[string]map[string]bool{},
-		holds: rows.GetIndex(expiryIndex).Clone(), unfinishedRows: rows.GetIndex(unfinishedIndex).Clone(),
+		holds: loadHoldQueue(rows), unfinishedRows: rows.GetIndex(unfinishedIndex).Clone(),
 		watermarks: callWatermarks{byNode: map[topology.NodeID][]uint64{}},
 	}
 	var firstErr error

@@ -53,9 +53,12 @@ func (index Index) Clone() Index { return Index{index.entries.Copy()} }
 // Insert adds entry, unless it is present.
 func (index Index) Insert(entry Entry) { index.entries.Set(makeEntry(entry)) }
 
-// Delete removes entry, and reports whether it was present.
-func (index Index) Delete(entry Entry) (found bool) {
-	_, found = index.entries.Delete(makeEntry(entry))
+// Delete removes entry, if it is present.
+func (index Index) Delete(entry Entry) { index.entries.Delete(makeEntry(entry)) }
+
+// Contains reports whether entry is present.
+func (index Index) Contains(entry Entry) bool {
+	_, found := index.entries.Get(makeEntry(entry))
 	return found
 }
 
