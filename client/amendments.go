@@ -17,12 +17,5 @@ type AmendRequest struct {
 // Amend returns the grant as the amendment left it. After ErrSoldOut, which names a pool, or ErrReleaseExceedsGrant, the
 // grant is unchanged.
 func (client *Client) Amend(ctx context.Context, request AmendRequest) (Grant, error) {
-	item := startItem("amend")
-	item.addName("grant_id", request.GrantID)
-	item.addName("id", request.ID)
-	item.addItems("add", request.Add)
-	item.addItems("remove", request.Remove)
-	item.addOptionalName("if_state", string(request.IfState))
-	item.addDurability(request.Durability)
-	return client.executeHoldItem(ctx, request.GrantID, item)
+	return client.executeGrantCall(ctx, encodeAmendment(&request))
 }

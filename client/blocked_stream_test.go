@@ -8,6 +8,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/escrowd/escrowd/internal/base/callframe"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
@@ -22,7 +23,7 @@ func TestOverloadRefusalsKeepAStreamOnlyWhileEveryCallEnds(t *testing.T) {
 			if link.pending[index+1] = (&itemCall{}); index > 0 || !isBlocked {
 				delete(link.pending, index)
 			}
-			link.recordProgress(&result{Status: http.StatusServiceUnavailable, isFailure: true})
+			link.recordProgress(&result{Result: callframe.Result{Status: http.StatusServiceUnavailable}, isFailure: true})
 			link.closeIfStalled()
 		}
 		if isClosed := link.suspectedUntil.Load() != 0; isClosed != isBlocked {

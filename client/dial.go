@@ -12,6 +12,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/escrowd/escrowd/api"
+	"github.com/escrowd/escrowd/internal/base/callframe"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
@@ -26,6 +27,7 @@ func (client *Client) dialStream(url string, timeout time.Duration) (conn *lines
 	var refusal error
 	dialer := ws.Dialer{
 		NetDial: client.dialSocket, Timeout: timeout, TLSConfig: client.connections.current.Load().tlsConfig, Header: ws.HandshakeHeaderHTTP(request.Header),
+		Protocols: []string{callframe.Subprotocol},
 		OnHeader: func(key, value []byte) error {
 			if strings.EqualFold(string(key), linestream.NodeHeader) {
 				nodeName = string(value)
@@ -34,7 +36,7 @@ func (client *Client) dialStream(url string, timeout time.Duration) (conn *lines
 		},
 		OnStatusError: func(_ int, _ []byte, response io.Reader) { refusal = readUpgradeRefusal(request, response) },
 	}
-	socket, buffered, _, err := dialer.Dial(client.lifetime, "ws"+strings.TrimPrefix(request.URL.String(), "http"))
+	socket, buffered, negotiated, err := dialer.Dial(client.lifetime, "ws"+strings.TrimPrefix(request.URL.String(), "http"))
 	if refusal != nil {
 		return nil, "", refusal
 	}
@@ -45,11 +47,15 @@ func (client *Client) dialStream(url string, timeout time.Duration) (conn *lines
 	if err != nil {
 		return nil, "", err
 	}
+	if negotiated.Protocol != callframe.Subprotocol { // An intermediary has removed the header.
+		_ = socket.Close()
+		return nil, "", errNoStream
+	}
 	var source io.Reader = socket
 	if buffered != nil {
 		source = buffered
 	}
-	return linestream.NewConn(socket, source, ws.StateClientSide), nodeName, nil
+	return linestream.NewFrameConn(socket, source, ws.StateClientSide), nodeName, nil
 }
 
 // readUpgradeRefusal returns errNoStream, unless a node gave a reason that would also refuse a batch.

@@ -1,21 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"net/http"
-	"strconv"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-)
-
-// These are the server's limits on ids and pool names, and on a cart. They also bound the size of a line.
-const (
-	maxNameLength = 255
-	maxCartItems  = 16
-	maxChoices    = 32
+	"github.com/escrowd/escrowd/internal/base/callframe"
 )
 
 // Outcome is the permanent decision for an id.
@@ -139,45 +128,7 @@ type Release struct {
 // Grant takes units from a pool or from all of a cart's, or returns ErrSoldOut. The result describes the grant as it was
 // first decided, with the request's Reference and Channel. GetGrant reads its current state, and a channel that came from the token.
 func (client *Client) Grant(ctx context.Context, request GrantRequest) (Grant, error) {
-	item := startItem("grant")
-	item.addName("id", request.ID)
-	if len(request.Items)+len(request.AnyOf) == 0 || request.Pool != "" {
-		item.pool = request.Pool
-		item.addName("pool", request.Pool)
-	}
-	if len(request.AnyOf) > 0 {
-		item.addChoices(request.AnyOf)
-	}
-	if len(request.Items) == 0 || request.Quantity != 0 {
-		item.addInteger("quantity", request.Quantity)
-	}
-	if request.MinQuantity != 0 {
-		item.addInteger("min_quantity", request.MinQuantity)
-	}
-	if len(request.Items) > 0 {
-		item.pool = request.Items[0].Pool
-		item.addItems("items", request.Items)
-	}
-	if request.TTL != 0 {
-		item.addTTL(request.TTL)
-	}
-	item.addOptionalName("reference", request.Reference)
-	item.addOptionalName("channel", request.Channel)
-	item.addDurability(request.Durability)
-	grant, err := client.executeGrantItem(ctx, request.ID, item)
-	if err != nil {
-		return Grant{}, err
-	}
-	grant.State, grant.Remaining = StateConfirmed, grant.Quantity
-	grant.Reference, grant.Channel = request.Reference, request.Channel
-	for index, granted := range grant.Items {
-		grant.Items[index].Remaining = granted.Quantity
-	}
-	if request.TTL != 0 {
-		grant.State = StateHeld
-	}
-	grant.CurrentState = cmp.Or(grant.CurrentState, grant.State)
-	return grant, nil
+	return client.executeGrantCall(ctx, encodeGrant(&request))
 }
 
 // Confirm makes a hold permanent, or returns ErrExpired. A repeat succeeds even if the grant has since been released, so
@@ -188,186 +139,39 @@ func (client *Client) Confirm(ctx context.Context, id string) (Grant, error) {
 
 // ConfirmWithDurability is Confirm. Use DurabilityRemote after a payment.
 func (client *Client) ConfirmWithDurability(ctx context.Context, id string, durability Durability) (Grant, error) {
-	item := startItem("confirm")
-	item.addName("grant_id", id)
-	item.addDurability(durability)
-	return client.executeHoldItem(ctx, id, item)
+	return client.executeGrantCall(ctx, encodeConfirm(id, durability))
 }
 
 // Extend prolongs a hold, and never shortens it. If the grant is not held, it returns ErrExpired, ErrReleased or ErrConfirmed.
 func (client *Client) Extend(ctx context.Context, request ExtendRequest) (Grant, error) {
-	item := startItem("extend")
-	item.addName("grant_id", request.GrantID)
-	item.addName("id", request.ID)
-	item.addTTL(request.TTL)
-	return client.executeHoldItem(ctx, request.GrantID, item)
-}
-
-func (client *Client) executeHoldItem(ctx context.Context, id string, item *itemCall) (Grant, error) {
-	grant, err := client.executeGrantItem(ctx, id, item)
-	grant.CurrentState = cmp.Or(grant.CurrentState, grant.State)
-	return grant, err
+	return client.executeGrantCall(ctx, encodeExtension(&request))
 }
 
 // Cancel ensures that the id holds nothing and never will, whether or not its grant request has
 // arrived. It is the way to abandon a Grant call whose outcome is unknown.
 func (client *Client) Cancel(ctx context.Context, id string) (Grant, error) {
-	item := startItem("cancel")
-	item.addName("grant_id", id)
-	return client.executeGrantItem(ctx, id, item)
+	return client.executeGrantCall(ctx, encodeCancel(id, ""))
 }
 
 // CancelIfHeld is Cancel, except that a confirmed grant keeps its units and gets ErrConfirmed.
 func (client *Client) CancelIfHeld(ctx context.Context, id string) (Grant, error) {
-	item := startItem("cancel")
-	item.addName("grant_id", id)
-	item.addName("if_state", string(StateHeld))
-	return client.executeGrantItem(ctx, id, item)
+	return client.executeGrantCall(ctx, encodeCancel(id, StateHeld))
 }
 
 // Release returns some or all of a grant's units to its pool.
 func (client *Client) Release(ctx context.Context, request ReleaseRequest) (Release, error) {
-	switch {
-	case request.All && request.Quantity != 0:
-		return Release{}, makeInvalidRequestError("Quantity=%d must be 0 if All is set", request.Quantity)
-	case !request.All && request.Quantity == 0 && request.ID != "":
-		return Release{}, makeInvalidRequestError("Quantity=0 of release ID=%.80q must be positive; set All to release all that remains", request.ID)
-	}
-	item := startItem("release")
-	item.addName("grant_id", request.GrantID)
-	item.addOptionalName("id", request.ID)
-	item.addOptionalName("pool", request.Pool)
-	if request.Quantity != 0 {
-		item.addInteger("quantity", request.Quantity)
-	}
-	item.addDurability(request.Durability)
-	var release Release
-	var err error
-	release.Replayed, err = client.executeAndDecode(ctx, request.GrantID, item, &release)
-	return release, err
+	var result Result
+	client.executeTypedCall(ctx, encodeRelease(&request), &result)
+	return result.Release, result.Err
 }
 
 // GetGrant reads an id's outcome and current state, or returns ErrGrantNotFound.
 func (client *Client) GetGrant(ctx context.Context, id string) (Grant, error) {
-	item := startItem("get")
-	item.addName("grant_id", id)
-	return client.executeGrantItem(ctx, id, item)
+	return client.executeGrantCall(ctx, encodeCall(&callframe.Call{Operation: operationGet, GrantID: id}))
 }
 
-func (client *Client) executeGrantItem(ctx context.Context, id string, item *itemCall) (grant Grant, err error) {
-	err = client.executeItem(ctx, id, item, func(response Response) (err error) {
-		if response.Status < http.StatusMultipleChoices {
-			grant, err = decodeGrant(response, id)
-			grant.Replayed, grant.CurrentState = response.Replayed, response.GrantState
-		}
-		return err
-	})
-	return grant, err
-}
-
-func decodeGrant(response Response, id string) (Grant, error) {
-	if scanned, isScanned := scanDecision(response.Body, id); isScanned {
-		return scanned, nil
-	}
-	var decoded Grant // This one escapes to the heap.
-	err := decodeBody(response, &decoded)
-	return decoded, err
-}
-
-// executeAndDecode decodes the body of a success into output.
-func (client *Client) executeAndDecode(ctx context.Context, id string, item *itemCall, output any) (replayed bool, err error) {
-	err = client.executeItem(ctx, id, item, func(response Response) error {
-		if response.Status >= http.StatusMultipleChoices {
-			return nil
-		}
-		replayed = response.Replayed
-		return decodeBody(response, output)
-	})
-	return replayed, err
-}
-
-func decodeBody(response Response, output any) error {
-	if json.Unmarshal(response.Body, output) != nil {
-		return makeUnexpectedBodyError(response)
-	}
-	return nil
-}
-
-// startItem begins to encode a call without reflection.
-func startItem(operation string) *itemCall {
-	item := takeItemCall(operation)
-	item.line = append(append(append(item.line, `{"op":"`...), operation...), '"')
-	return item
-}
-
-func (call *itemCall) addKey(key string) {
-	call.line = append(append(append(call.line, `,"`...), key...), `":`...)
-}
-
-func (call *itemCall) addInteger(key string, value int64) {
-	call.addKey(key)
-	call.line = strconv.AppendInt(call.line, value, 10)
-}
-
-func (call *itemCall) addTTL(ttl time.Duration) {
-	call.addInteger("ttl_ms", (ttl + time.Millisecond - 1).Milliseconds())
-}
-
-func (call *itemCall) addDurability(durability Durability) {
-	if durability != "" && durability != DurabilityLocal {
-		call.addName("durability", string(durability))
-	}
-}
-
-func (call *itemCall) addChoices(pools []string) {
-	if len(pools) > maxChoices {
-		call.err = makeInvalidRequestError("any_of has %d elements, expected at most %d", len(pools), maxChoices)
-		return
-	}
-	call.pool = pools[0]
-	call.addKey("any_of")
-	separator := byte('[')
-	for _, pool := range pools {
-		call.line, separator = append(call.line, separator), ','
-		call.appendName("any_of", pool)
-	}
-	call.line = append(call.line, ']')
-}
-
-// addItems omits an empty list.
-func (call *itemCall) addItems(key string, items []Item) {
-	if len(items) > maxCartItems {
-		call.err = makeInvalidRequestError("%s has %d elements, expected at most %d", key, len(items), maxCartItems)
-	}
-	if len(items) == 0 || call.err != nil {
-		return
-	}
-	call.addKey(key)
-	separator := byte('[')
-	for _, item := range items {
-		call.line = strconv.AppendInt(append(append(call.line, separator), `{"quantity":`...), item.Quantity, 10)
-		call.addName("pool", item.Pool)
-		call.line, separator = append(call.line, '}'), ','
-	}
-	call.line = append(call.line, ']')
-}
-
-func (call *itemCall) addOptionalName(key, value string) {
-	if value != "" {
-		call.addName(key, value)
-	}
-}
-
-func (call *itemCall) addName(key, value string) {
-	call.addKey(key)
-	call.appendName(key, value)
-}
-
-// appendName rejects invalid UTF-8, because replacing it would make distinct ids equal.
-func (call *itemCall) appendName(key, value string) {
-	var err error
-	call.line, err = jsontext.AppendQuote(call.line, value)
-	if call.err == nil && (err != nil || len(value) > maxNameLength) {
-		call.err = makeInvalidRequestError("%s=%.80q must be 1 to %d bytes of valid UTF-8", key, value, maxNameLength)
-	}
+func (client *Client) executeGrantCall(ctx context.Context, call *itemCall) (Grant, error) {
+	var result Result
+	client.executeTypedCall(ctx, call, &result)
+	return result.Grant, result.Err
 }

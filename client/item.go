@@ -13,11 +13,12 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/escrowd/escrowd/internal/base/admission"
+	"github.com/escrowd/escrowd/internal/base/callframe"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 )
 
 const (
-	// maxItemSize leaves room in a line for timeout_ms. The largest cart has under 10 KiB.
+	// maxItemSize bounds an item in JSON. The largest cart has under 10 KiB.
 	maxItemSize = linestream.MaxLineSize * 3 / 4
 	// typicalItemSize holds a grant, or its response.
 	typicalItemSize = 160
@@ -35,19 +36,43 @@ type Response struct {
 }
 
 // SendItem sends one call of the stream API, such as {"op":"confirm","grant_id":"a"}, to the home of id.
-// It adds timeout_ms, and retries the call like any other. It is for relays, which need the response's
+// It adds a timeout, and retries the call like any other. It is for relays, which need the response's
 // bytes. A Response whose Status is not 0 is the last one from a node, also if there is an error.
 func (client *Client) SendItem(ctx context.Context, id string, item []byte) (Response, error) {
-	operation, pool := readItemHeader(item)
-	call := takeItemCall(operation)
-	line := jsontext.Value(append(call.line, item...))
+	header := readItemHeader(item)
+	call := takeItemCall(header.Operation, id)
+	line := jsontext.Value(append(call.item, item...))
 	if err := line.Compact(); err != nil || !utf8.Valid(line) || line.Kind() != '{' || len(line) == len("{}") || len(line) > maxItemSize {
 		return Response{}, makeInvalidRequestError("item=%.80q must be a non-empty JSON object of at most %d bytes of UTF-8", item, maxItemSize)
 	}
-	call.line, call.pool = line[:len(line)-1], pool
-	var response Response
-	err := client.executeItem(ctx, id, call, func(received Response) error {
-		response = Response{received.Status, received.Replayed, received.GrantState, append(response.Body[:0], received.Body...)}
+	call.item, call.pool, call.isRemote = line, selectRoutingPool(header), header.Durability == string(DurabilityRemote)
+	return client.relayItem(ctx, call)
+}
+
+// RelayCall is SendItem for escrowd's own proxy, which has parsed the call.
+func (client *Client) RelayCall(ctx context.Context, members *callframe.Call) (Response, error) {
+	return client.relayItem(ctx, encodeCall(members))
+}
+
+// readItemHeader returns zero values for an invalid item, which the node rejects.
+func readItemHeader(item []byte) *callframe.Call {
+	var header struct {
+		Operation  string   `json:"op"`
+		Pool       string   `json:"pool"`
+		Items      []Item   `json:"items"`
+		AnyOf      []string `json:"any_of"`
+		Durability string   `json:"durability"`
+	}
+	_ = json.Unmarshal(item, &header)
+	return &callframe.Call{Operation: header.Operation, Pool: header.Pool, Items: convertItems(header.Items), AnyOf: header.AnyOf, Durability: header.Durability}
+}
+
+func (client *Client) relayItem(ctx context.Context, call *itemCall) (response Response, err error) {
+	call.needsJSONBody = true
+	err = client.executeItem(ctx, call, func() error {
+		body := append(response.Body[:0], call.response.Body...)
+		response = call.response
+		response.Body = body
 		return nil
 	})
 	if errors.Is(err, ErrUnavailable) && response.Status < http.StatusInternalServerError {
@@ -56,17 +81,20 @@ func (client *Client) SendItem(ctx context.Context, id string, item []byte) (Res
 	return response, err
 }
 
-// itemCall is a call on a grant. A link owns it from addCall until it sends on done.
+// itemCall is a call on a grant. A link owns it from addCall until it ends the attempt.
 type itemCall struct {
 	ctx context.Context
-	// line is the JSON object without its closing brace.
-	line   []byte
-	isRead bool
+	// item is an encoded callframe.Call, or a JSON object.
+	item          []byte
+	operation, id string
+	// These are set only for a grant.
+	pool, reference, channel string
+	isHold                   bool
+
+	isRead, isRemote, needsJSONBody bool
 	// isCompletion is set for a confirm, extension, release or cancel, which an overload sheds last.
 	isCompletion bool
 	shard        *shardRoute
-	// pool is "" unless the call is a grant.
-	pool string
 
 	// next belongs to the callQueue that holds the call.
 	next         *itemCall
@@ -76,23 +104,34 @@ type itemCall struct {
 	isParked     bool
 	// avoidedLink is the last one whose node could not reach the shard.
 	avoidedLink *link
-	response    Response
 	// err is the first encoding error, and later the reason why an attempt has no response.
 	err  error
 	done chan struct{}
+
+	// A success from a stream has grant or release, and no response.Body, unless needsJSONBody is set.
+	response Response
+	release  Release
+	grant    Grant
 }
 
 // The caller allocates the response's buffer, so that the link's reader does not have to.
 var itemCallPool = sync.Pool{New: func() any {
 	buffer := make([]byte, 2*typicalItemSize)
-	return &itemCall{line: buffer[:0:typicalItemSize], response: Response{Body: buffer[typicalItemSize:]}, done: make(chan struct{}, 1)}
+	return &itemCall{item: buffer[:0:typicalItemSize], response: Response{Body: buffer[typicalItemSize:]}, done: make(chan struct{}, 1)}
 }}
 
-func takeItemCall(operation string) *itemCall {
+func takeItemCall(operation, id string) *itemCall {
 	call := itemCallPool.Get().(*itemCall)
-	call.line, call.isRead, call.pool, call.err = call.line[:0], operation == "get", "", nil
+	call.item, call.operation, call.id, call.pool, call.err = call.item[:0], operation, id, "", nil
+	call.isRead, call.needsJSONBody = operation == operationGet, false
 	call.isCompletion = admission.GetItemClass(operation) == admission.ClassCompletion
 	return call
+}
+
+// recycle requires that no link owns the call.
+func (call *itemCall) recycle() {
+	call.ctx, call.shard, call.avoidedLink = nil, nil, nil
+	itemCallPool.Put(call)
 }
 
 // getRetryQueue keeps completions from waiting behind the retries of orders.
@@ -103,56 +142,67 @@ func (call *itemCall) getRetryQueue() *retryQueue {
 	return call.shard.retries
 }
 
-// executeItem sends call to the home of id until it is decided. It passes each response to
-// handleResponse, which must not keep the body.
-func (client *Client) executeItem(ctx context.Context, id string, call *itemCall, handleResponse func(Response) error) error {
-	if call.err != nil {
-		return call.err
-	}
-	if len(call.line) > maxItemSize {
-		return makeInvalidRequestError("the call has size=%d as JSON, expected at most %d bytes", len(call.line), maxItemSize)
-	}
-	shard, err := client.findShard(ctx, id)
-	if err != nil {
+// executeItem sends call to the home of its id until it is decided. It calls handleResponse whenever an attempt has set
+// call.response, and then recycles call.
+func (client *Client) executeItem(ctx context.Context, call *itemCall, handleResponse func() error) error {
+	if err := client.routeCall(ctx, call); err != nil {
 		return err
 	}
-	call.ctx, call.shard = ctx, shard
 	isAbandoned := false
-	err = client.retry(ctx, call.isRead, call.getRetryQueue(), func(attemptCount int) (sendCount int, err error) {
+	err := client.retry(ctx, call.isRead, call.getRetryQueue(), func(attemptCount int) (sendCount int, err error) {
 		startedAt := readClock()
-		call.attemptCount, call.isParked, call.ticket = attemptCount, false, latencyTicket{startedAt: startedAt}
-		client.router.selectLink(call).addCall(call)
-		if !client.contexts.waitForSignal(ctx, call.done, startedAt) {
-			isAbandoned = true
+		client.prepareAttempt(call, attemptCount, startedAt).addCall(call)
+		if isAbandoned = !client.contexts.waitForSignal(ctx, call.done, startedAt); isAbandoned {
 			return 1, ctx.Err()
 		}
-		if call.err != nil {
-			return int(min(call.ticket.sequence, 1)), call.err
-		}
-		if err := handleResponse(call.response); err != nil || call.response.Status < http.StatusMultipleChoices {
-			return 1, err
-		}
-		return 1, decodeProblem(call.response)
+		return call.finishAttempt(handleResponse)
 	})
-	if !isAbandoned {
-		call.ctx, call.shard, call.avoidedLink = nil, nil, nil
-		itemCallPool.Put(call)
+	if errors.Is(err, errNoStream) && !isAbandoned {
+		err = client.readGrantOverHTTP(ctx, call, handleResponse)
 	}
-	if errors.Is(err, errNoStream) {
-		return client.readGrantOverHTTP(ctx, id, handleResponse)
+	if !isAbandoned {
+		call.recycle()
 	}
 	return err
 }
 
+func (client *Client) routeCall(ctx context.Context, call *itemCall) (err error) {
+	if call.err != nil {
+		return call.err
+	}
+	call.ctx = ctx
+	call.shard, err = client.findShard(ctx, call.id)
+	return err
+}
+
+// prepareAttempt returns the link that should take the call.
+func (client *Client) prepareAttempt(call *itemCall, attemptCount int, now time.Duration) *link {
+	call.attemptCount, call.isParked, call.ticket = attemptCount, false, latencyTicket{startedAt: now}
+	return client.router.selectLink(call)
+}
+
+// finishAttempt returns the results of an attempt of Client.retry that has ended.
+func (call *itemCall) finishAttempt(handleResponse func() error) (sendCount int, err error) {
+	if call.err != nil {
+		return int(min(call.ticket.sequence, 1)), call.err
+	}
+	if err := handleResponse(); err != nil || call.response.Status < http.StatusMultipleChoices {
+		return 1, err
+	}
+	return 1, decodeProblem(call.response)
+}
+
 // readGrantOverHTTP replaces the get operation, which a batch does not have.
-func (client *Client) readGrantOverHTTP(ctx context.Context, id string, handleResponse func(Response) error) error {
+func (client *Client) readGrantOverHTTP(ctx context.Context, read *itemCall, handleResponse func() error) error {
 	var body grantBody
-	result, err := client.executeCall(ctx, call{method: http.MethodGet, path: formatTarget("/v1/grants/", "grant_id", id, ""), output: &body})
+	result, err := client.executeCall(ctx, call{method: http.MethodGet, path: formatTarget("/v1/grants/", "grant_id", read.id, ""), output: &body})
 	if err == nil {
-		return handleResponse(Response{Status: result.status, Body: body.Value})
+		read.response = Response{Status: result.status, Body: body.Value}
+		return handleResponse()
 	}
 	if problem, isProblem := errors.AsType[*Error](err); isProblem && problem.document != "" {
-		_ = handleResponse(Response{Status: problem.Status, Body: []byte(problem.document)}) // err is the result.
+		read.response = Response{Status: problem.Status, Body: []byte(problem.document)}
+		_ = handleResponse() // err is the result.
 	}
 	return err
 }
@@ -197,7 +247,10 @@ func (call *itemCall) completeAttempt(result *result, now time.Duration) {
 	default:
 		call.shard.latency.recordResponse(call.ticket, now)
 	}
-	call.response, call.err = Response{result.Status, result.Replayed, result.GrantState, append(call.response.Body[:0], result.Body...)}, nil
+	call.response, call.err = Response{result.Status, result.Replayed, State(result.GrantState), append(call.response.Body[:0], result.Body...)}, nil
+	if len(result.Body) == 0 {
+		call.copyFields(&result.Result)
+	}
 	call.done <- struct{}{}
 }
 

@@ -10,6 +10,9 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/escrowd/escrowd/internal/base/callframe"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 )
@@ -40,7 +43,7 @@ type batchQueue struct {
 func (link *link) startBatch() {
 	for remainingCount := link.queue.length.Load(); remainingCount > 0 && link.queue.peekCall() != nil; remainingCount-- {
 		call := link.queue.popCall()
-		queue := link.ensureBatchQueue(batchClass{call.shard.siteIndex, bytes.Contains(call.line, []byte(`"durability":"remote"`))})
+		queue := link.ensureBatchQueue(batchClass{call.shard.siteIndex, call.isRemote})
 		if queue.isFull(call) {
 			call.endAttempt(errQueueFull)
 		} else if queue.pushCall(call); queue.senderCount < maxBatchesPerLink {
@@ -78,13 +81,22 @@ func (link *link) takeBatch(queue *batchQueue) (calls []*itemCall, body []byte) 
 			call.failAttempt(errNoStream)
 		default:
 			call.shard.latency.recordSend(&call.ticket)
-			calls, body = append(calls, call), append(append(body, call.line...), "},"...)
+			calls, body = append(calls, call), append(appendItemAsJSON(body, call.item), ',')
 		}
 	}
 	if len(calls) == 0 {
 		queue.senderCount--
 	}
 	return calls, append(body[:len(body)-1], "]}"...)
+}
+
+func appendItemAsJSON(output, item []byte) []byte {
+	if callframe.IsJSON(item) {
+		return append(output, item...)
+	}
+	buffer := bytes.NewBuffer(output)
+	_, _ = msgp.UnmarshalAsJSON(buffer, item) // The client has encoded item.
+	return buffer.Bytes()
 }
 
 // sentBatch is a batch in progress. The link's mutex guards calls, in which those that have ended are nil.

@@ -1,14 +1,13 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"net/http"
 	"runtime"
-	"strconv"
 	"sync"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/callframe"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 )
@@ -34,9 +33,9 @@ func (link *link) runStream(conn *linestream.Conn) (err error) {
 	writer.Go(func() { link.writeCalls(conn, ended) })
 	var reader resultReader
 	for err == nil {
-		var lines []byte
-		if lines, err = conn.ReadLines(); err == nil {
-			err = link.handleLines(lines, &reader)
+		var frames []byte
+		if frames, err = conn.ReadLines(); err == nil {
+			err = link.handleFrames(frames, &reader)
 		}
 	}
 	conn.Close()
@@ -91,14 +90,14 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 			call.failAttempt(err)
 			continue
 		}
-		timeout := getTimeout(call.ctx, now)
-		if message = append(message, call.line...); timeout < timing.NodeCallTimeout {
-			message = strconv.AppendInt(append(message, `,"timeout_ms":`...), max(timeout.Milliseconds(), 0)+1, 10)
+		options := callframe.CallOptions{NeedsJSONBody: call.needsJSONBody}
+		if timeout := getTimeout(call.ctx, now); timeout < timing.NodeCallTimeout {
+			options.Timeout = max(timeout, 0) + time.Millisecond
 		}
+		message = callframe.AppendCall(message, options, call.item)
 		if call.isInWindow = !link.client.returnsOverload && link.endsAtNode(call.shard.leader.Load()); call.isInWindow {
 			link.windowCount++
 		}
-		message = append(message, "}\n"...)
 		call.shard.latency.recordSend(&call.ticket)
 		link.pending[*nextIndex] = call
 		*nextIndex++
@@ -110,7 +109,7 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 	return message, isDue
 }
 
-// resultReader holds the reusable buffers of handleLines.
+// resultReader holds the reusable buffers of handleFrames.
 type resultReader struct {
 	results     []result
 	completions []completion
@@ -121,19 +120,20 @@ type completion struct {
 	decoded *result
 }
 
-// handleLines takes the mutex only once, before it wakes the callers who compete for it.
-func (link *link) handleLines(lines []byte, reader *resultReader) error {
+// handleFrames takes the mutex only once, before it wakes the callers who compete for it.
+func (link *link) handleFrames(frames []byte, reader *resultReader) error {
 	count := 0
-	for line := range bytes.Lines(lines) {
+	for payload, rest, isComplete := callframe.CutFrame(frames); isComplete; payload, rest, isComplete = callframe.CutFrame(rest) {
 		if count == len(reader.results) {
 			reader.results = append(reader.results, result{})
 		}
-		if err := reader.results[count].decodeLine(line); err != nil {
+		decoded := &reader.results[count]
+		if err := decoded.decodeFrame(payload); err != nil {
 			return err
 		}
-		if name := reader.results[count].Stalled; name == "" {
+		if decoded.Status != http.StatusEarlyHints {
 			count++
-		} else if node := link.client.router.findNode(name); node != nil {
+		} else if node := link.client.router.findNode(decoded.Node); node != nil {
 			node.host.stalledUntil.Store(int64(readClock() + 2*linestream.StallNoticeInterval))
 		}
 	}
@@ -188,8 +188,8 @@ func (link *link) leaveWindow(call *itemCall) {
 // learnLeader relies on a node naming the leader whenever it forwards a call inside its site.
 func (link *link) learnLeader(shard *shardRoute, decoded *result) {
 	isFromLeader := decoded.Status < http.StatusMultipleChoices || decoded.Status == http.StatusNotFound
-	if decoded.Leader != "" {
-		shard.setLeader(link.client.router.findNode(decoded.Leader))
+	if decoded.Node != "" {
+		shard.setLeader(link.client.router.findNode(decoded.Node))
 	} else if node := link.node.Load(); isFromLeader && node != nil && node.siteIndex == shard.siteIndex {
 		shard.setLeader(link.client.router.findNode(node.name))
 	}

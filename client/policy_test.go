@@ -11,6 +11,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/escrowd/escrowd/internal/base/callframe"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/testing/fakeclock"
 	"github.com/escrowd/escrowd/internal/testing/propertytest"
@@ -79,8 +80,28 @@ func FuzzDecodeResult(f *testing.F) {
 	f.Add([]byte(`{"index":1,"status":102}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
 		var decoded result
-		if decoded.decodeLine(line) == nil && (decoded.Index < 0 || decoded.Count < 1 || decoded.Status >= 200 && decoded.Body.Kind() != '{') {
+		if decoded.decodeLine(line) == nil && (decoded.Index < 0 || decoded.Count < 1 || decoded.Status >= 200 && len(decoded.Body) == 0) {
 			t.Errorf("line=%q gave result=%+v", line, decoded)
+		}
+	})
+}
+
+func FuzzDecodeResultFrame(f *testing.F) {
+	for _, seed := range []callframe.Result{
+		{Count: 1, Status: 201, Outcome: 1, Pool: []byte("show"), Quantity: 2, ExpiresAtMillis: 5, Items: []callframe.ResultItem{{Pool: "p"}}},
+		{Count: 3, Status: 503, Body: []byte(`{"code":"unavailable","reason":"timeout"}`)},
+	} {
+		payload, _ := seed.MarshalMsg(nil)
+		f.Add(payload)
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		var decoded result
+		if decoded.decodeFrame(payload) != nil {
+			return
+		}
+		var call itemCall
+		if call.copyFields(&decoded.Result); decoded.Index < 0 || decoded.Count < 1 || call.grant.State == "" {
+			t.Errorf("payload=%x gave result=%+v and grant=%+v", payload, decoded, call.grant)
 		}
 	})
 }
@@ -97,7 +118,10 @@ func TestResultsNameTheLeader(t *testing.T) {
 	for _, test := range []struct {
 		decoded  result
 		expected string
-	}{{result{Status: 503}, "a"}, {result{Status: 201}, "b"}, {result{Status: 409, Leader: "a"}, "a"}} {
+	}{
+		{result{Result: callframe.Result{Status: 503}}, "a"}, {result{Result: callframe.Result{Status: 201}}, "b"},
+		{result{Result: callframe.Result{Status: 409, Node: "a"}}, "a"},
+	} {
 		node.link.learnLeader(shard, &test.decoded)
 		_ = client.router.updateNodes(cluster) // A layout with a known term changes nothing.
 		if leader := shard.leader.Load().name; leader != test.expected {

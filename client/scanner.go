@@ -83,9 +83,9 @@ func (scanner *scanner) finishObject() bool {
 }
 
 // scanResult copies the body without validating it.
-func scanResult(line []byte, target *result) (isScanned bool) {
+func scanResult(line []byte, target *resultLine) (isScanned bool) {
 	scanner := scanner{unread: line}
-	scanned := result{Index: scanner.readInteger(`{"index":`), Count: 1, Body: target.Body[:0]}
+	scanned := resultLine{Index: scanner.readInteger(`{"index":`), Body: target.Body[:0]}
 	scanned.IsSpread = scanner.skipOptional(`,"spread":true`)
 	scanned.Load = scanner.readOptionalInteger(`,"load":`)
 	scanned.Status = int(scanner.readInteger(`,"status":`))
@@ -127,26 +127,4 @@ func scanSoldOut(body []byte) (detail string, isScanned bool) {
 	scanner := scanner{unread: body}
 	detail = scanner.readString(`{"type":"about:blank","title":"Conflict","status":409,"code":"sold_out","detail":"`)
 	return detail, scanner.finishObject()
-}
-
-// readItemHeader returns zero values for an invalid item, which the node rejects. It scans a proxy's layout of a grant.
-func readItemHeader(item []byte) (operation, pool string) {
-	scanner := scanner{unread: item}
-	if pool = scanner.readString(`{"op":"grant","pool":"`); !scanner.isFailed {
-		return "grant", pool
-	}
-	var header struct {
-		Operation string   `json:"op"`
-		Pool      string   `json:"pool"`
-		Items     []Item   `json:"items"`
-		AnyOf     []string `json:"any_of"`
-	}
-	_ = json.Unmarshal(item, &header)
-	if len(header.Items) > 0 {
-		return header.Operation, header.Items[0].Pool
-	}
-	if len(header.AnyOf) > 0 {
-		return header.Operation, header.AnyOf[0]
-	}
-	return header.Operation, header.Pool
 }

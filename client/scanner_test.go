@@ -13,7 +13,7 @@ func FuzzScannerAgreesWithJSON(f *testing.F) {
 	const soldOut = `{"type":"about:blank","title":"Conflict","status":409,"code":"sold_out","detail":"id=a was refused"}`
 	const line = `{"index":10,"spread":true,"load":17,"status":201,"body":` + decision + "}\n"
 	_, isDecision := scanDecision([]byte(decision), "a")
-	if _, isSoldOut := scanSoldOut([]byte(soldOut)); !isDecision || !isSoldOut || !scanResult([]byte(line), &result{}) {
+	if _, isSoldOut := scanSoldOut([]byte(soldOut)); !isDecision || !isSoldOut || !scanResult([]byte(line), &resultLine{}) {
 		f.Fatal("the scanner does not read a node's layout")
 	}
 	for _, cart := range []string{
@@ -38,7 +38,7 @@ func FuzzScannerAgreesWithJSON(f *testing.F) {
 		if detail, isScanned := scanSoldOut(input); isScanned && (json.Unmarshal(input, &problem) != nil || !problem.Is(ErrSoldOut) || detail != problem.Detail) {
 			t.Errorf("input=%q: got detail=%q, expected problem=%+v", input, detail, problem)
 		}
-		var scanned, decoded result
+		var scanned, decoded resultLine
 		if scanResult(input, &scanned) && scanned.Body.IsValid() &&
 			(json.Unmarshal(input, &decoded) != nil || scanned.Index != decoded.Index || scanned.Status != decoded.Status || scanned.IsSpread != decoded.IsSpread || scanned.Load != decoded.Load ||
 				!bytes.Equal(bytes.TrimSpace(scanned.Body), decoded.Body)) {

@@ -113,7 +113,7 @@ func (selector *shardSelector) selectShard(pool string) *shardRoute {
 func (selector *shardSelector) recordResult(pool string, decoded *result) {
 	if pool != "" && decoded.Status < http.StatusInternalServerError {
 		selector.spreadPools.RecordResult(pool, decoded.IsSpread)
-		selector.width.RecordLoad(uint8(decoded.Load))
+		selector.width.RecordLoad(decoded.Load)
 	}
 }
 

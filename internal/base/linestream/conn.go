@@ -1,4 +1,4 @@
-// Package linestream carries lines of text in WebSocket messages, for both ends of GET /v1/stream.
+// Package linestream carries lines of text, or the frames of package callframe, in WebSocket messages, for both ends of GET /v1/stream.
 // journal/stream-protocol.md compares it with gRPC.
 package linestream
 
@@ -17,6 +17,8 @@ import (
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
+
+	"github.com/escrowd/escrowd/internal/base/callframe"
 )
 
 const (
@@ -33,7 +35,7 @@ const (
 	UnknownSite = "?"
 	// StallNoticeInterval is the least time between a node's notices about one stalled node.
 	StallNoticeInterval = time.Second
-	// MaxLineSize includes the newline. A reader buffers twice this, however long a message is.
+	// MaxLineSize includes the newline, or a frame's size. A reader buffers twice this, however long a message is.
 	MaxLineSize = 16 << 10
 	// FullMessageSize is the size at which a writer adds no further line to a message.
 	FullMessageSize = 60 << 10
@@ -48,7 +50,10 @@ const (
 // ErrLineTooLong ends a stream.
 var ErrLineTooLong = fmt.Errorf("a line exceeds %d bytes", MaxLineSize)
 
-var errInvalidUTF8 = errors.New("a text message is not valid UTF-8")
+var (
+	errInvalidUTF8    = errors.New("a text message is not valid UTF-8")
+	errTruncatedFrame = ws.ProtocolError("a message ends inside a frame")
+)
 
 // framePool holds *bytes.Buffer, so that an idle stream has no write buffer.
 var framePool = sync.Pool{New: func() any { return &bytes.Buffer{} }}
@@ -58,6 +63,8 @@ type Conn struct {
 	socket   net.Conn
 	state    ws.State
 	messages wsutil.Reader
+	// hasFrames is set if each line is a frame of package callframe.
+	hasFrames bool
 	// input[partialStart:] is the beginning of a line that ReadLines has not returned.
 	input               []byte
 	partialStart        int
@@ -76,6 +83,16 @@ func NewConn(socket net.Conn, source io.Reader, state ws.State) *Conn {
 	conn.messages = wsutil.Reader{Source: bufio.NewReaderSize(source, MaxLineSize), State: state, OnIntermediate: conn.handleControlFrame}
 	return conn
 }
+
+// NewFrameConn is NewConn for a handshake that has selected callframe.Subprotocol.
+func NewFrameConn(socket net.Conn, source io.Reader, state ws.State) *Conn {
+	conn := NewConn(socket, source, state)
+	conn.hasFrames = true
+	return conn
+}
+
+// HasFrames reports whether conn is from NewFrameConn.
+func (conn *Conn) HasFrames() bool { return conn.hasFrames }
 
 // ReadLines returns whole lines as soon as they have arrived, or nothing for an empty message. The
 // end of a message also ends a line. The result is valid until the next call.
@@ -147,7 +164,7 @@ func (conn *Conn) readUncheckedLines() ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		conn.isInMessage, conn.isText = header.OpCode.IsData(), header.OpCode == ws.OpText
+		conn.isInMessage, conn.isText = header.OpCode.IsData(), header.OpCode == ws.OpText && !conn.hasFrames
 	}
 	for conn.partialStart == 0 {
 		start := len(conn.input)
@@ -157,13 +174,18 @@ func (conn *Conn) readUncheckedLines() ([]byte, error) {
 		count, err := conn.messages.Read(conn.input[start:cap(conn.input)])
 		conn.input = conn.input[:start+count]
 		if errors.Is(err, io.EOF) {
+			if conn.hasFrames && callframe.GetCompleteSize(conn.input) < len(conn.input) {
+				return nil, errTruncatedFrame
+			}
 			conn.isInMessage, conn.partialStart = false, len(conn.input)
 			break
 		}
 		if err != nil {
 			return nil, err
 		}
-		if index := bytes.LastIndexByte(conn.input[start:], '\n'); index >= 0 {
+		if conn.hasFrames {
+			conn.partialStart = callframe.GetCompleteSize(conn.input)
+		} else if index := bytes.LastIndexByte(conn.input[start:], '\n'); index >= 0 {
 			conn.partialStart = start + index + 1
 		}
 	}
@@ -186,7 +208,12 @@ func (conn *Conn) handleControlFrame(header ws.Header, payload io.Reader) error 
 }
 
 // WriteMessage sends whole lines in one write. After a close frame it drops them.
-func (conn *Conn) WriteMessage(lines []byte) error { return conn.writeFrame(ws.OpText, lines) }
+func (conn *Conn) WriteMessage(lines []byte) error {
+	if conn.hasFrames {
+		return conn.writeFrame(ws.OpBinary, lines)
+	}
+	return conn.writeFrame(ws.OpText, lines)
+}
 
 // StartClose sends a close frame. ReadLines fails when the other end confirms it, or after closeTimeout.
 func (conn *Conn) StartClose(status ws.StatusCode, reason string) {

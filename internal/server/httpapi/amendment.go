@@ -30,11 +30,7 @@ func (object *object) takeChanges(name field, sign int64) []protocol.Item {
 	if !object.hasField(name) {
 		return nil
 	}
-	value := object.takeValue(name)
-	if value.Kind() == '[' && isBlank(value[1:len(value)-1]) {
-		return nil
-	}
-	items, err := parseItems(fieldNames[name], value)
+	items, err := parseItems(object, fieldNames[name], object.takeValue(name), 0)
 	if err != nil {
 		object.fail("%w", err)
 	}
@@ -42,26 +38,4 @@ func (object *object) takeChanges(name field, sign int64) []protocol.Item {
 		items[index].Quantity *= sign
 	}
 	return items
-}
-
-func appendAmendment(output []byte, cart *protocol.Cart) []byte {
-	output = appendChanges(appendChanges(output, `,"add":`, cart.Items, 1), `,"remove":`, cart.Items, -1)
-	if cart.RequiredState != protocol.StateNone {
-		output = appendString(append(output, `,"if_state":`...), stateNames[cart.RequiredState])
-	}
-	return output
-}
-
-// appendChanges is the inverse of takeChanges.
-func appendChanges(output []byte, prefix string, items []protocol.Item, sign int64) []byte {
-	var selected []protocol.Item
-	for _, item := range items {
-		if item.Quantity *= sign; item.Quantity > 0 {
-			selected = append(selected, item)
-		}
-	}
-	if len(selected) == 0 {
-		return output
-	}
-	return appendItemList(append(output, prefix...), selected, false)
 }

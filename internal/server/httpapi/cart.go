@@ -26,7 +26,7 @@ func (object *object) takeCart() (firstPool string, cart *protocol.Cart) {
 	if object.hasField(fieldAnyOf) || object.hasField(fieldMinQuantity) {
 		object.fail("field items excludes the fields any_of and min_quantity")
 	}
-	items, err := parseItems("items", object.takeValue(fieldItems))
+	items, err := parseItems(object, "items", object.takeValue(fieldItems), 1)
 	if err != nil {
 		object.fail("%w", err)
 		return "", nil
@@ -49,17 +49,16 @@ func sortItems(items []protocol.Item) (repeatedPool string) {
 	return ""
 }
 
-// parseItems takes a value whose syntax is valid.
-func parseItems(fieldName string, value jsontext.Value) ([]protocol.Item, error) {
+// parseItems takes a value of parent whose syntax is valid.
+func parseItems(parent *object, fieldName string, value jsontext.Value, minCount int) ([]protocol.Item, error) {
 	const typicalItemCount = 4
 	decoder := itemDecoderPool.Get().(*bodyDecoder)
 	defer itemDecoderPool.Put(decoder)
-	decoder.start(value)
-	if value.Kind() != '[' || decoder.readDelimiter() != nil || decoder.PeekKind() == ']' {
-		return nil, fmt.Errorf("%s=%s must be an array of 1 to %d objects", fieldName, formatExcerpt(value), protocol.MaxCartItems)
+	if !decoder.startArray(parent, value) || minCount > 0 && !decoder.hasElement() {
+		return nil, fmt.Errorf("%s=%s must be an array of 1 to %d objects", fieldName, parent.formatValue(value), protocol.MaxCartItems)
 	}
 	items := make([]protocol.Item, 0, typicalItemCount)
-	for decoder.PeekKind() != ']' {
+	for decoder.hasElement() {
 		if len(items) == protocol.MaxCartItems {
 			return nil, fmt.Errorf("%s has more than %d elements", fieldName, protocol.MaxCartItems)
 		}
@@ -85,19 +84,6 @@ func appendGrantedUnits(output []byte, request *protocol.Request, grant *protoco
 		return appendItem(append(output, ','), grant.Pool, grant.Quantity)
 	default:
 		return appendItems(output, request.Cart.Items, false)
-	}
-}
-
-// appendCartRequest is the inverse of the parsers that set request.Cart.
-func appendCartRequest(output []byte, request *protocol.Request) []byte {
-	switch items := request.Cart.Items; {
-	case request.Operation == protocol.OperationAmend:
-		return appendAmendment(output, request.Cart)
-	case request.IsChoice():
-		return appendChoice(output, request.Cart)
-	default: // The first item selects the pool whose width the result reports.
-		first := slices.IndexFunc(items, func(item protocol.Item) bool { return item.Pool == request.Pool })
-		return appendItems(output, slices.Concat(items[first:], items[:first]), false)
 	}
 }
 

@@ -22,7 +22,7 @@ func (object *object) takeChoice(request *protocol.Request) {
 		object.fail("field any_of excludes the field pool")
 	default:
 		var err error
-		if pools, err = parseChoices(object.takeValue(fieldAnyOf)); err != nil {
+		if pools, err = parseChoices(object, object.takeValue(fieldAnyOf)); err != nil {
 			object.fail("%w", err)
 		}
 	}
@@ -43,20 +43,19 @@ func (object *object) takeChoice(request *protocol.Request) {
 	}
 }
 
-// parseChoices takes a value whose syntax is valid.
-func parseChoices(value jsontext.Value) (pools []string, err error) {
+// parseChoices takes a value of parent whose syntax is valid.
+func parseChoices(parent *object, value jsontext.Value) (pools []string, err error) {
 	decoder := itemDecoderPool.Get().(*bodyDecoder)
 	defer itemDecoderPool.Put(decoder)
-	decoder.start(value)
-	if value.Kind() != '[' || decoder.readDelimiter() != nil || decoder.PeekKind() == ']' {
-		return nil, fmt.Errorf("any_of=%s must be an array of 1 to %d pool names", formatExcerpt(value), protocol.MaxChoices)
+	if !decoder.startArray(parent, value) || !decoder.hasElement() {
+		return nil, fmt.Errorf("any_of=%s must be an array of 1 to %d pool names", parent.formatValue(value), protocol.MaxChoices)
 	}
 	var encoded []byte
-	for decoder.PeekKind() != ']' {
+	for decoder.hasElement() {
 		if len(pools) == protocol.MaxChoices {
 			return nil, fmt.Errorf("any_of has more than %d elements", protocol.MaxChoices)
 		}
-		var element object
+		element := object{isPacked: parent.isPacked}
 		if element.values[fieldPool], err = decoder.readValue(); err != nil {
 			return nil, err
 		}
@@ -73,13 +72,4 @@ func parseChoices(value jsontext.Value) (pools []string, err error) {
 		return nil, fmt.Errorf("any_of has size=%d as JSON strings, expected at most %d bytes", len(encoded), maxChoiceSize)
 	}
 	return pools, nil
-}
-
-func appendChoice(output []byte, cart *protocol.Cart) []byte {
-	output = append(output, `,"any_of":[`...)
-	for _, item := range cart.Items {
-		output = append(appendString(output, item.Pool), ',')
-	}
-	output = appendInteger(output[:len(output)-1], `],"quantity":`, cart.Items[0].Quantity)
-	return appendInteger(output, `,"min_quantity":`, cart.MinQuantity)
 }

@@ -81,9 +81,6 @@ func (exchange *Exchange) GetParameter() string { return exchange.parameter }
 // GetSocket returns the caller's TCP connection.
 func (exchange *Exchange) GetSocket() *rawio.Conn { return getSocket(exchange.http.Conn()) }
 
-// GetOutputBuffer returns an empty buffer, which writing the response overwrites.
-func (exchange *Exchange) GetOutputBuffer() []byte { return exchange.output[:0] }
-
 // CloneBody returns a copy of the bytes that ReadBody has read.
 func (exchange *Exchange) CloneBody() []byte { return bytes.Clone(exchange.body.Bytes()) }
 

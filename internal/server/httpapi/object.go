@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/escrowd/escrowd/internal/base/pathname"
 )
@@ -63,24 +64,48 @@ type bodyDecoder struct {
 	jsontext.Decoder
 	body   []byte
 	source bytes.Buffer
+	// packed replaces the other fields while isPacked is set.
+	packed   packedReader
+	isPacked bool
 }
 
 // start begins to decode body. Duplicate names and invalid UTF-8 are left for object to reject, so
 // that they fail only the batch item that contains them.
 func (decoder *bodyDecoder) start(body []byte) {
-	decoder.body = body
+	decoder.body, decoder.isPacked = body, false
 	decoder.source = *bytes.NewBuffer(body)
 	decoder.Reset(&decoder.source, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 }
 
 // readValue returns the next value as a part of the body, which outlives the next read.
 func (decoder *bodyDecoder) readValue() (jsontext.Value, error) {
+	if decoder.isPacked {
+		return decoder.packed.readValue()
+	}
 	value, err := decoder.ReadValue()
 	if err != nil {
 		return nil, describeSyntaxError(err)
 	}
 	end := int(decoder.InputOffset())
 	return decoder.body[end-len(value) : end], nil
+}
+
+// startArray begins to decode value, which is a member of parent. It reports false unless that is an array.
+func (decoder *bodyDecoder) startArray(parent *object, value jsontext.Value) bool {
+	if parent.isPacked {
+		decoder.isPacked = true
+		return decoder.packed.startArray(value)
+	}
+	decoder.start(value)
+	return value.Kind() == '[' && decoder.readDelimiter() == nil
+}
+
+// hasElement reports whether the array of startArray has a further element.
+func (decoder *bodyDecoder) hasElement() bool {
+	if decoder.isPacked {
+		return len(decoder.packed.unread) > 0
+	}
+	return decoder.PeekKind() != ']'
 }
 
 // readDelimiter consumes one of "{}[]" that PeekKind has found.
@@ -111,18 +136,23 @@ func describeSyntaxError(err error) error {
 	return err
 }
 
-// object holds the undecoded members of one JSON object. Its methods take each member once and keep
+// object holds the undecoded members of one JSON object or MessagePack map. Its methods take each member once and keep
 // the first error, so a parser is a list of takes followed by finish.
 type object struct {
 	values [fieldCount]jsontext.Value
 	// untaken has one bit per field that is present and not yet taken.
 	untaken uint32
-	err     error
+	// isPacked is set if values are MessagePack.
+	isPacked bool
+	err      error
 }
 
 // readObject reads the next value into target. It returns syntax errors, after which the body
 // cannot be read further, and leaves every other error in target.
 func (decoder *bodyDecoder) readObject(target *object) error {
+	if decoder.isPacked {
+		return decoder.packed.readObject(target)
+	}
 	*target = object{}
 	if decoder.PeekKind() != '{' {
 		value, err := decoder.readValue()
@@ -141,19 +171,19 @@ func (decoder *bodyDecoder) readObject(target *object) error {
 		if err != nil {
 			return err
 		}
+		name, _ = unquote(name) // A name with invalid UTF-8 is unknown.
 		target.addMember(name, value)
 	}
 	return decoder.readDelimiter()
 }
 
-func (object *object) addMember(quotedName, value jsontext.Value) {
-	name, _ := unquote(quotedName) // A name with invalid UTF-8 is unknown.
+func (object *object) addMember(name []byte, value jsontext.Value) {
 	index := slices.IndexFunc(fieldNames[:], func(fieldName string) bool { return fieldName == string(name) })
 	switch {
 	case index < 0:
-		object.fail("unknown field %s=%s", formatExcerpt(name), formatExcerpt(value))
+		object.fail("unknown field %s=%s", formatExcerpt(name), object.formatValue(value))
 	case object.values[index] != nil:
-		object.fail("duplicate field %s=%s", name, formatExcerpt(value))
+		object.fail("duplicate field %s=%s", name, object.formatValue(value))
 	default:
 		object.values[index] = value
 		if object.hasField(field(index)) {
@@ -187,8 +217,13 @@ func (object *object) takeValue(name field) jsontext.Value {
 // takeText returns a required string member. The result may alias the body.
 func (object *object) takeText(name field) []byte {
 	value := object.takeValue(name)
-	if value.Kind() != '"' {
-		object.fail("%s=%s must be a string", fieldNames[name], formatExcerpt(value))
+	if object.isPacked {
+		if text, _, err := msgp.ReadStringZC(value); err == nil {
+			return text
+		}
+	}
+	if object.isPacked || value.Kind() != '"' {
+		object.fail("%s=%s must be a string", fieldNames[name], object.formatValue(value))
 		return nil
 	}
 	text, err := unquote(value)
@@ -213,6 +248,14 @@ func (object *object) takeInteger(name field, minimum, maximum int64) int64 {
 	if object.err != nil {
 		return 0
 	}
+	if object.isPacked {
+		number, _, err := msgp.ReadInt64Bytes(value)
+		if err != nil || number < minimum || number > maximum {
+			object.err = makeRangeError(fieldNames[name], object.formatValue(value), minimum, maximum)
+			return 0
+		}
+		return number
+	}
 	var number int64
 	number, object.err = parseInteger(fieldNames[name], value, minimum, maximum)
 	return number
@@ -222,7 +265,7 @@ func (object *object) takeInteger(name field, minimum, maximum int64) int64 {
 func (object *object) finish() error {
 	if object.untaken != 0 {
 		index := bits.TrailingZeros32(object.untaken)
-		object.fail("unknown field %s=%s", fieldNames[index], formatExcerpt(object.values[index]))
+		object.fail("unknown field %s=%s", fieldNames[index], object.formatValue(object.values[index]))
 	}
 	return object.err
 }
@@ -237,9 +280,13 @@ func unquote(quoted jsontext.Value) ([]byte, error) {
 func parseInteger(fieldName string, value jsontext.Value, minimum, maximum int64) (int64, error) {
 	number, err := strconv.ParseInt(string(value), 10, 64)
 	if err != nil || number < minimum || number > maximum {
-		return 0, fmt.Errorf("%s=%s must be an integer from %d to %d", fieldName, formatExcerpt(value), minimum, maximum)
+		return 0, makeRangeError(fieldName, formatExcerpt(value), minimum, maximum)
 	}
 	return number, nil
+}
+
+func makeRangeError(fieldName, excerpt string, minimum, maximum int64) error {
+	return fmt.Errorf("%s=%s must be an integer from %d to %d", fieldName, excerpt, minimum, maximum)
 }
 
 // validateName checks an id or a pool name.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/escrowd/escrowd/internal/base/callframe"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/poolview"
 )
@@ -16,20 +17,7 @@ import (
 
 const timestampLayout = "2006-01-02T15:04:05.000Z"
 
-var (
-	outcomeNames = [...]string{
-		protocol.OutcomeGranted:   "granted",
-		protocol.OutcomeSoldOut:   "sold_out",
-		protocol.OutcomeCancelled: "cancelled",
-	}
-	stateNames = [...]string{
-		protocol.StateNone:      "none",
-		protocol.StateHeld:      "held",
-		protocol.StateConfirmed: "confirmed",
-		protocol.StateReleased:  "released",
-		protocol.StateExpired:   "expired",
-	}
-)
+var outcomeNames, stateNames = callframe.OutcomeNames, callframe.StateNames
 
 // getStatusCode returns the HTTP status of a response.
 func getStatusCode(request *protocol.Request, response *protocol.Response) int {
@@ -104,9 +92,19 @@ func appendOutcome(output []byte, outcome protocol.Outcome) []byte {
 	return append(append(append(output, `,"outcome":"`...), outcomeNames[outcome]...), '"')
 }
 
+// describesOnePool is also true of a cart in a pool's export, which has the members of a grant of that pool alone.
+func describesOnePool(grant *protocol.Grant) bool { return grant.Cart == nil || grant.Pool != "" }
+
+// getVisibleExpiry returns 0 unless the grant's status has expires_at.
+func getVisibleExpiry(grant *protocol.Grant) int64 {
+	if grant.State == protocol.StateHeld || grant.State == protocol.StateExpired {
+		return grant.ExpiresAtMillis
+	}
+	return 0
+}
+
 func appendGrantStatus(output []byte, id string, grant *protocol.Grant) []byte {
-	// In a pool's export, a cart also has the members of a grant of that pool alone.
-	hasOnePool := grant.Cart == nil || grant.Pool != ""
+	hasOnePool := describesOnePool(grant)
 	if output = appendString(append(output, `{"id":`...), id); hasOnePool {
 		output = appendItem(append(output, ','), grant.Pool, grant.Quantity)
 	}
@@ -117,9 +115,7 @@ func appendGrantStatus(output []byte, id string, grant *protocol.Grant) []byte {
 	if grant.Cart != nil {
 		output = appendItems(output, grant.Cart.Items, true)
 	}
-	if grant.State == protocol.StateHeld || grant.State == protocol.StateExpired {
-		output = appendExpiry(output, grant.ExpiresAtMillis)
-	}
+	output = appendExpiry(output, getVisibleExpiry(grant))
 	return append(appendLabels(output, grant.Reference, grant.Channel), '}')
 }
 

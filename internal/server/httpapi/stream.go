@@ -7,16 +7,17 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/admission"
+	"github.com/escrowd/escrowd/internal/base/callframe"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/credentials"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
 const (
 	// maxUnwrittenEvents is the backlog at which a stream is no longer read, until its client reads. Calls
 	// in progress do not count: the node limits those by shard and pool, so that slow ones block no others.
 	maxUnwrittenEvents = 1024
-	maxTimeoutMillis   = maxTTLMillis
 )
 
 // stream serves one GET /v1/stream. This file reads its calls, and stream_writer.go writes their results.
@@ -44,12 +45,19 @@ type stream struct {
 // streamBatch is the valid calls of one read.
 type streamBatch struct {
 	protocol.Submission
-	stream      *stream
-	callIndexes []int64
-	// leaders names the node that decided each forwarded call.
-	leaders        []string
+	stream         *stream
+	calls          []streamCall
 	unwrittenCount int
 	startedAt      time.Time
+}
+
+// streamCall is what a result needs beside its request and response.
+type streamCall struct {
+	index int64
+	// leader has decided the call if isForwarded is set.
+	leader        topology.NodeID
+	isForwarded   bool
+	needsJSONBody bool
 }
 
 var streamBatchPool = sync.Pool{New: func() any { return &streamBatch{} }}
@@ -114,13 +122,22 @@ func (stream *stream) handleLines(lines []byte) {
 	}
 }
 
+// cutLine splits off the first line or frame. A blank line is no call.
+func (stream *stream) cutLine(lines []byte) (line, rest []byte, isCall bool) {
+	if stream.conn.HasFrames() {
+		return callframe.CutFrame(lines)
+	}
+	line, rest, _ = bytes.Cut(lines, []byte("\n"))
+	return line, rest, !isBlank(line)
+}
+
 func isBlank(line []byte) bool { return len(bytes.TrimSpace(line)) == 0 }
 
 // rejectLines gives all calls one result without parsing them.
 func (stream *stream) rejectLines(lines []byte, problem *Problem, detail string) {
 	callCount := 0
-	for line := range bytes.Lines(lines) {
-		if !isBlank(line) {
+	for isCall := false; len(lines) > 0; {
+		if _, lines, isCall = stream.cutLine(lines); isCall {
 			callCount++
 		}
 	}
@@ -143,22 +160,22 @@ func (stream *stream) rejectCalls(callCount int, problem *Problem, detail string
 // submitLines starts the calls of up to maxBatchItems lines, and returns the other lines.
 func (stream *stream) submitLines(lines []byte, token *credentials.Token) []byte {
 	batch := streamBatchPool.Get().(*streamBatch)
-	batch.Requests, batch.Timeouts, batch.callIndexes = batch.Requests[:0], batch.Timeouts[:0], batch.callIndexes[:0]
+	batch.Requests, batch.Timeouts, batch.calls = batch.Requests[:0], batch.Timeouts[:0], batch.calls[:0]
 	hasRoom := func(class admission.Class) bool { return stream.server.backend.GetStreamRoom(class) > 0 }
 	isShedding, shedCount := !hasRoom(admission.ClassRead), 0
 	for lineCount := 0; len(lines) > 0 && lineCount < maxBatchItems; lineCount++ {
-		var line []byte
-		if line, lines, _ = bytes.Cut(lines, []byte("\n")); isBlank(line) {
+		line, rest, isCall := stream.cutLine(lines)
+		if lines = rest; !isCall {
 			continue
 		}
 		// Consecutive shed calls share one result and are not parsed, which keeps an overload's refusals cheap.
-		if isShedding && !hasRoom(scanClass(line)) {
+		if isShedding && !hasRoom(stream.scanClass(line)) {
 			shedCount++
 			continue
 		}
 		stream.rejectCalls(shedCount, problemOverloaded, overloadedDetail)
 		shedCount = 0
-		switch request, timeout, err := stream.decoder.parseStreamCall(line); {
+		switch request, options, err := stream.parseLine(line); {
 		case request.Operation != protocol.OperationGetGrant && token.Role < credentials.RoleSell:
 			stream.rejectCalls(1, ProblemForbidden, formatForbiddenDetail(token.Role, credentials.RoleSell))
 		case err != nil:
@@ -168,8 +185,8 @@ func (stream *stream) submitLines(lines []byte, token *credentials.Token) []byte
 				stream.rejectCalls(1, ProblemForbidden, err.Error())
 				continue
 			}
-			batch.Requests, batch.Timeouts = append(batch.Requests, request), append(batch.Timeouts, timeout)
-			batch.callIndexes = append(batch.callIndexes, stream.nextIndex)
+			batch.Requests, batch.Timeouts = append(batch.Requests, request), append(batch.Timeouts, options.Timeout)
+			batch.calls = append(batch.calls, streamCall{index: stream.nextIndex, needsJSONBody: options.NeedsJSONBody})
 			stream.nextIndex++
 		}
 	}
@@ -179,7 +196,7 @@ func (stream *stream) submitLines(lines []byte, token *credentials.Token) []byte
 		streamBatchPool.Put(batch)
 		return lines
 	}
-	batch.Responses, batch.leaders = slices.Grow(batch.Responses[:0], count)[:count], append(batch.leaders[:0], make([]string, count)...)
+	batch.Responses = slices.Grow(batch.Responses[:0], count)[:count]
 	batch.stream, batch.Observer, batch.Wakeup = stream, batch, stream.writerWakeup
 	batch.unwrittenCount, batch.startedAt = count, time.Now()
 	stream.mutex.Lock()
@@ -188,54 +205,4 @@ func (stream *stream) submitLines(lines []byte, token *credentials.Token) []byte
 	stream.server.streams.activity.Signal()
 	stream.server.backend.SubmitObserved(&batch.Submission)
 	return lines
-}
-
-// parseStreamCall reads a batch item or a get, either of which may have a timeout.
-func (decoder *bodyDecoder) parseStreamCall(line []byte) (request protocol.Request, timeout time.Duration, err error) {
-	var item object
-	decoder.parseBody(line, &item)
-	if item.hasField(fieldTimeout) {
-		timeout = time.Duration(item.takeInteger(fieldTimeout, 1, maxTimeoutMillis)) * time.Millisecond
-	}
-	if string(item.takeText(fieldOp)) == "get" {
-		request = protocol.Request{Operation: protocol.OperationGetGrant, ID: item.takeName(fieldGrantID)}
-	} else {
-		request = parseBatchItem(&item)
-	}
-	return request, timeout, item.finish()
-}
-
-// AppendStreamCall is the inverse of parseStreamCall.
-func AppendStreamCall(output []byte, request *protocol.Request) []byte {
-	operation, idKey := operationNames[request.Operation], `,"grant_id":`
-	switch request.Operation {
-	case protocol.OperationGrant:
-		idKey = `,"id":`
-	case protocol.OperationGetGrant:
-		operation = "get"
-	}
-	output = appendString(append(output, `{"op":`...), operation)
-	if request.Cart != nil {
-		output = appendCartRequest(output, request)
-	} else if request.Pool != "" {
-		output = appendString(append(output, `,"pool":`...), request.Pool)
-	}
-	output = appendString(append(output, idKey...), request.ID)
-	if request.ReleaseID != "" {
-		output = appendString(append(output, `,"id":`...), request.ReleaseID)
-	}
-	output = appendLabels(output, request.Reference, request.Channel)
-	if request.IsRemote {
-		output = append(output, `,"durability":"remote"`...)
-	}
-	if request.IfHeld {
-		output = append(output, `,"if_state":"held"`...)
-	}
-	if request.Quantity != 0 {
-		output = appendInteger(output, `,"quantity":`, request.Quantity)
-	}
-	if request.TTLMillis != 0 {
-		output = appendInteger(output, `,"ttl_ms":`, request.TTLMillis)
-	}
-	return append(output, '}')
 }

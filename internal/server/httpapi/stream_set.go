@@ -13,6 +13,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/escrowd/escrowd/internal/base/callframe"
 	"github.com/escrowd/escrowd/internal/base/linestream"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
@@ -41,8 +42,9 @@ func (server *Server) handleStream(exchange *Exchange) {
 	upgrader := ws.Upgrader{Header: ws.HandshakeHeaderHTTP(http.Header{
 		linestream.NodeHeader: {server.backend.GetCluster().FormatNode(server.backend.GetNodeID())},
 	})}
+	upgrader.Protocol = func(name []byte) bool { return string(name) == callframe.Subprotocol }
 	var handshake bytes.Buffer
-	_, err := upgrader.Upgrade(struct {
+	negotiated, err := upgrader.Upgrade(struct {
 		io.Reader
 		io.Writer
 	}{bytes.NewReader(exchange.http.Request.Header.Header()), &handshake})
@@ -53,10 +55,13 @@ func (server *Server) handleStream(exchange *Exchange) {
 		return
 	}
 	authorization := bytes.Clone(exchange.http.Request.Header.Peek("Authorization"))
-	socket := exchange.http.Conn()
+	socket, newConn := exchange.http.Conn(), linestream.NewConn
+	if negotiated.Protocol == callframe.Subprotocol {
+		newConn = linestream.NewFrameConn
+	}
 	exchange.http.HijackSetNoResponse(true)
 	exchange.http.Hijack(func(source net.Conn) {
-		stream := newStream(server, linestream.NewConn(socket, source, ws.StateServerSide), authorization)
+		stream := newStream(server, newConn(socket, source, ws.StateServerSide), authorization)
 		server.streams.addStream(stream)
 		defer server.streams.removeStream(stream)
 		_ = socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // A failure shows in the write.

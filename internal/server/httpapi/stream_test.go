@@ -200,7 +200,7 @@ func FuzzParseStreamCall(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if relayed, _, err := new(bodyDecoder).parseStreamCall(AppendStreamCall(nil, &request)); err != nil || !reflect.DeepEqual(relayed, request) {
+		if relayed, _, err := new(bodyDecoder).parseCallFrame(encodeRelayedCall(&request)); err != nil || !reflect.DeepEqual(relayed, request) {
 			t.Errorf("line=%q gave request=%+v, which is relayed as %+v with error=%v", line, request, relayed, err)
 		}
 	})

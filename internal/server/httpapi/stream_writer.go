@@ -21,6 +21,7 @@ const (
 type writerBuffers struct {
 	events []streamEvent
 	output []byte
+	frames frameEncoder
 }
 
 var writerBufferPool = sync.Pool{New: func() any { return &writerBuffers{} }}
@@ -48,7 +49,7 @@ func (batch *streamBatch) ObserveParked(index int) {
 }
 
 func (batch *streamBatch) ObserveForwarded(index int, leader topology.NodeID) {
-	batch.leaders[index] = batch.stream.server.backend.GetCluster().FormatNode(leader)
+	batch.calls[index].leader, batch.calls[index].isForwarded = leader, true
 }
 
 func (batch *streamBatch) ObserveResponse(index int) {
@@ -121,7 +122,15 @@ func (stream *stream) writeEvents() {
 func (stream *stream) writeMessages(buffers *writerBuffers) error {
 	for unwritten := buffers.events; ; {
 		for buffers.output = buffers.output[:0]; len(unwritten) > 0 && len(buffers.output) < linestream.FullMessageSize; unwritten = unwritten[1:] {
-			buffers.output = append(stream.server.appendStreamEvent(buffers.output, unwritten[0]), '\n')
+			event := &unwritten[0]
+			if stream.conn.HasFrames() {
+				buffers.output = buffers.frames.appendEvent(buffers.output, stream.server, event)
+			} else {
+				buffers.output = append(stream.server.appendStreamEvent(buffers.output, event), '\n')
+			}
+			if event.batch != nil && !event.isParked {
+				event.batch.recordWrittenResult()
+			}
 		}
 		if err := stream.conn.WriteMessage(buffers.output); err != nil || len(unwritten) == 0 {
 			return err
@@ -129,7 +138,7 @@ func (stream *stream) writeMessages(buffers *writerBuffers) error {
 	}
 }
 
-func (server *Server) appendStreamEvent(output []byte, event streamEvent) []byte {
+func (server *Server) appendStreamEvent(output []byte, event *streamEvent) []byte {
 	if event.stalledNode != "" {
 		return append(appendString(append(output, `{"index":0,"status":103,"stalled":`...), event.stalledNode), '}')
 	}
@@ -142,19 +151,22 @@ func (server *Server) appendStreamEvent(output []byte, event streamEvent) []byte
 		return append(rejection.problem.appendDocument(append(output, `,"body":`...), rejection.detail), '}')
 	}
 	batch := event.batch
-	output = appendInteger(output, `{"index":`, batch.callIndexes[event.index])
+	output = appendInteger(output, `{"index":`, batch.calls[event.index].index)
 	if event.isParked {
 		return append(output, `,"status":102}`...)
 	}
 	output = appendRouting(append(output, ','), batch.Responses[event.index].Routing)
-	if leader := batch.leaders[event.index]; leader != "" {
-		output = append(appendString(append(output, `"leader":`...), leader), ',')
+	if call := &batch.calls[event.index]; call.isForwarded {
+		output = append(appendString(append(output, `"leader":`...), server.backend.GetCluster().FormatNode(call.leader)), ',')
 	}
-	output = server.appendResult(output, &batch.Requests[event.index], &batch.Responses[event.index])
+	return server.appendResult(output, &batch.Requests[event.index], &batch.Responses[event.index])
+}
+
+// recordWrittenResult recycles the batch after its last result.
+func (batch *streamBatch) recordWrittenResult() {
 	if batch.unwrittenCount--; batch.unwrittenCount == 0 {
-		server.metrics.streamDuration().Observe(time.Since(batch.startedAt).Seconds())
+		batch.stream.server.metrics.streamDuration().Observe(time.Since(batch.startedAt).Seconds())
 		batch.stream = nil
 		streamBatchPool.Put(batch)
 	}
-	return output
 }

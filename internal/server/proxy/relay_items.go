@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/base/admission"
+	"github.com/escrowd/escrowd/internal/base/callframe"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
@@ -14,7 +15,7 @@ type streamItem struct {
 	// Operation is the label of escrowd_answers_total.
 	Operation string
 	GrantID   string
-	Line      []byte
+	Call      callframe.Call
 	// IsInBatch is false if the item occupies a connection by itself.
 	IsInBatch bool
 	Class     admission.Class
@@ -31,7 +32,7 @@ func (relay *relay) handleGrantCall(exchange *httpapi.Exchange, route *httpapi.R
 	if !isValid {
 		return
 	}
-	sendItem, err := upstream.AdmitItem(makeItem(exchange.GetOutputBuffer(), &request, false))
+	sendItem, err := upstream.AdmitItem(makeItem(&request, false))
 	if err != nil {
 		exchange.WriteResult(relay.convertUpstreamError(err))
 		return
@@ -47,7 +48,7 @@ func (relay *relay) handleBatch(exchange *httpapi.Exchange, _ *httpapi.Route, up
 	}
 	responses := batch.AllocateResults()
 	for index, request := range batch.Requests {
-		sendItem, err := upstream.AdmitItem(makeItem(nil, &request, true))
+		sendItem, err := upstream.AdmitItem(makeItem(&request, true))
 		if err != nil {
 			responses[index] = relay.convertUpstreamError(err)
 			batch.Completed <- index
@@ -77,9 +78,8 @@ func (relay *relay) handleBatch(exchange *httpapi.Exchange, _ *httpapi.Route, up
 	relay.WriteOrderedResults(exchange, batch)
 }
 
-// makeItem encodes request in buffer.
-func makeItem(buffer []byte, request *protocol.Request, isInBatch bool) streamItem {
-	return streamItem{httpapi.GetOperationName(request.Operation), request.ID, httpapi.AppendStreamCall(buffer, request), isInBatch, request.Operation.GetClass(), getWaitKey(request)}
+func makeItem(request *protocol.Request, isInBatch bool) streamItem {
+	return streamItem{httpapi.GetOperationName(request.Operation), request.ID, httpapi.MakeStreamCall(request), isInBatch, request.Operation.GetClass(), getWaitKey(request)}
 }
 
 // waitForResult returns a node's response, or else a problem of the relay's own.

@@ -210,7 +210,7 @@ func (upstream *upstream) sendItem(item streamItem, site string, limiter *siteLi
 	defer cancel()
 	observeParking, stopWatching := limiter.watchParking(site, item.WaitKey, cancel)
 	defer stopWatching()
-	response, err := upstream.client.Load().SendItem(linestream.WithParkingObserver(ctx, observeParking), item.GrantID, item.Line)
+	response, err := upstream.client.Load().RelayCall(linestream.WithParkingObserver(ctx, observeParking), &item.Call)
 	if err != nil && errors.Is(ctx.Err(), context.Canceled) { // Not an overload, because the node may still decide the call.
 		response, err = client.Response{}, &client.Error{Code: client.ErrUnavailable.Code, Reason: "timeout", Detail: "too many calls for site=" + site + " wait for the same pool or copy"}
 	}
