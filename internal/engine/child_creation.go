@@ -12,7 +12,7 @@ func makeRegistration(creation protocol.Request) *protocol.Request {
 
 // advanceChildCreation handles the response to one step.
 func (router *router) advanceChildCreation(current *call, response *protocol.Response) {
-	switch request := &current.request; {
+	switch request := current.request; {
 	case request.Operation == protocol.OperationRegisterChild && response.Code == protocol.CodeOK:
 		request.Query = new(*request.Query)
 		request.Query.Ancestors = response.Report.Ancestors

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,29 +13,28 @@ import (
 
 func TestBlockedPoolsLeaveConnectionsForOthers(t *testing.T) {
 	const connectionLimit, blockedPoolCount = 16384, 8
-	engine, refusalCounts := newRefusalCounter(t)
+	engine, _ := newRefusalCounter(t)
 	engine.SetConnectionLimit(connectionLimit)
-	parkRelease := func(token uint64, pool string, connection *Connection) {
-		engine.SubmitOnConnection(Time{}, token, &protocol.Request{Operation: protocol.OperationRelease, ID: "@iad:1"}, connection)
+	parkReleases := func(pool string, callCount int, holdsConnection bool) (refusalCount int) {
+		submission, _ := makeSubmission(protocol.Request{Operation: protocol.OperationRelease, ID: "@iad:1"}, callCount)
+		submission.HoldsConnection = holdsConnection
+		engine.SubmitGroup(Time{}, submission)
 		engine.packets.flush(func(to topology.NodeID, packet *protocol.Packet) {
 			for _, forwarded := range packet.Requests {
 				engine.router.handleResponse(to, &protocol.ForwardedResponse{CallID: forwarded.CallID, ParkedPool: pool})
 			}
 		})
+		return len(slices.DeleteFunc(slices.Clone(submission.Responses), func(response protocol.Response) bool { return response.Code == 0 }))
 	}
+	occupiedCount := 0
 	for index := range 2 * connectionLimit {
-		parkRelease(slowToken, fmt.Sprint("blocked-", index%blockedPoolCount), &Connection{})
+		occupiedCount += 1 - parkReleases(fmt.Sprint("blocked-", index%blockedPoolCount), 1, true)
 	}
-	if occupiedCount := 2*connectionLimit - refusalCounts[slowToken]; occupiedCount > connectionLimit*3/4 || occupiedCount < connectionLimit/2 {
+	if occupiedCount > connectionLimit*3/4 || occupiedCount < connectionLimit/2 {
 		t.Errorf("blocked pools occupy %d of connectionLimit=%d", occupiedCount, connectionLimit)
 	}
-	var batch Connection
-	for range 1000 {
-		parkRelease(healthyToken, "healthy", &batch)
-		parkRelease(healthyToken, "healthy", nil)
-	}
-	if refusalCounts[healthyToken] != 0 {
-		t.Errorf("refusalCount=%d for one batch and one stream of another pool", refusalCounts[healthyToken])
+	if refusalCount := parkReleases("healthy", 1000, true) + parkReleases("healthy", 1000, false); refusalCount != 0 {
+		t.Errorf("refusalCount=%d for one batch and one stream of another pool", refusalCount)
 	}
 	engine.now.Monotonic = time.Minute
 	if engine.router.scanCalls(); engine.router.connectionSlots.GetTotalCount() != 0 {
@@ -44,9 +44,11 @@ func TestBlockedPoolsLeaveConnectionsForOthers(t *testing.T) {
 
 // The leader that keeps the waiting confirm can fail, so the router must keep it too.
 func TestConfirmWithoutParkedSlotIsDetached(t *testing.T) {
-	engine, refusalCounts := newRefusalCounter(t)
+	engine, _ := newRefusalCounter(t)
 	engine.SetConnectionLimit(0)
-	engine.SubmitOnConnection(Time{}, slowToken, &protocol.Request{Operation: protocol.OperationConfirm, ID: "@iad:1"}, &Connection{})
+	submission, observer := makeSubmission(protocol.Request{Operation: protocol.OperationConfirm, ID: "@iad:1"}, 1)
+	submission.HoldsConnection = true
+	engine.SubmitGroup(Time{}, submission)
 	detachedCopyCount := 0
 	for range 2 {
 		engine.packets.flush(func(to topology.NodeID, packet *protocol.Packet) {
@@ -60,8 +62,9 @@ func TestConfirmWithoutParkedSlotIsDetached(t *testing.T) {
 		engine.now.Monotonic += scanInterval
 		engine.router.advance()
 	}
-	if refusalCounts[slowToken] != 1 || detachedCopyCount != 1 {
-		t.Errorf("refusalCount=%d detachedCopyCount=%d, expected 1 of each", refusalCounts[slowToken], detachedCopyCount)
+	observer.assertEvents(t, "[0] completed")
+	if code := submission.Responses[0].Code; !code.IsRetryable() || detachedCopyCount != 1 {
+		t.Errorf("code=%d detachedCopyCount=%d, expected a retryable code and 1 copy", code, detachedCopyCount)
 	}
 	engine.now.Monotonic = timing.DetachedCallTimeout
 	if engine.router.scanCalls(); len(engine.router.calls) != 0 || engine.router.detached.slots.GetTotalCount() != 0 {

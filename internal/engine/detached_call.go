@@ -26,9 +26,16 @@ func newDetachedCalls() detachedCalls {
 
 // abandonCall responds with code to a call that its shard has not responded to, and detaches it.
 func (router *router) abandonCall(current *call, code protocol.Code) {
-	original := *current
+	original := current.copyForDetaching()
 	router.respond(current, &protocol.Response{Code: code})
 	router.detachCall(current, &original)
+}
+
+// copyForDetaching must precede the response, after which the group may reuse the request.
+func (current *call) copyForDetaching() call {
+	original := *current
+	original.request = new(*current.request)
+	return original
 }
 
 // detachCall continues a confirm or an extension with the same id. It must directly follow the response that has freed current, the slot of original.

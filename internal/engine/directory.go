@@ -28,6 +28,8 @@ type route struct {
 	promptCallStart time.Duration
 	// closedRefusalCount is from the last protocol.CodeStaleCall.
 	closedRefusalCount uint64
+	// activeCount is the number of calls that hold an active slot of the shard.
+	activeCount int
 	// admission limits pendingCount, the number of calls with an id that this node has at the shard.
 	pendingCount int
 	admission    admission

@@ -131,12 +131,6 @@ func New(config Config) (*Engine, error) {
 // GetReplicaManager returns the node's replicas.
 func (engine *Engine) GetReplicaManager() *shard.ReplicaManager { return engine.replicas }
 
-// Submit starts a request. Config.Respond is called with the token exactly once.
-func (engine *Engine) Submit(now Time, token uint64, request *protocol.Request) {
-	engine.now = now
-	engine.router.startCall(token, request)
-}
-
 // GetAdmissionLimit returns the number of requests in progress at which this node is overloaded. The
 // caller should refuse further ones before it spends time on parsing them.
 func (engine *Engine) GetAdmissionLimit() int {
@@ -190,9 +184,7 @@ func (engine *Engine) Receive(now Time, from topology.NodeID, packet *protocol.P
 	for index := range packet.Responses {
 		engine.router.handleResponse(from, &packet.Responses[index])
 	}
-	for index := range packet.Requests {
-		engine.router.receiveRequest(from, &packet.Requests[index])
-	}
+	engine.router.receiveRequests(from, packet.Requests)
 	for _, message := range packet.CopyMessages {
 		engine.receiveCopyMessage(from, message)
 	}
@@ -241,6 +233,7 @@ func (engine *Engine) Advance(now Time) error {
 		}
 		hasWork = engine.hasNewLeader || len(engine.localEnvelopes) > 0 || len(engine.router.readyCalls) > 0
 	}
+	engine.router.reportPartialGroups()
 	engine.replicas.FlushPacedWrites()
 	engine.copies.Advance(now.Monotonic)
 	engine.packets.flush(engine.sendVersionedPacket)

@@ -7,14 +7,14 @@ import "github.com/escrowd/escrowd/internal/cluster/protocol"
 func (router *router) markParked(id uint64, pool string) {
 	switch current := router.findCall(id); {
 	case current == nil || current.parkedPool != "" || current.isDetached:
-	case router.parkedSlots.HasRoom(pool) && router.parkConnection(current.options.connection, pool):
+	case router.parkedSlots.HasRoom(pool) && router.parkConnection(current.group, pool):
 		router.releaseSlot(current)
 		router.parkedSlots.TakeSlot(pool)
 		current.parkedPool = pool
-		current.reportParked()
+		current.group.Observer.ObserveParked(current.index)
 	default:
 		// Not CodeOverloaded, because the leader may still decide the call.
-		original := *current
+		original := current.copyForDetaching()
 		router.respondUnmeasured(current, &protocol.Response{Code: protocol.CodeTimeout})
 		router.detachCall(current, &original)
 	}
@@ -24,10 +24,11 @@ func (router *router) markParked(id uint64, pool string) {
 func (router *router) releaseSlot(current *call) {
 	if current.parkedPool != "" {
 		router.parkedSlots.ReleaseSlot(current.parkedPool)
-		router.unparkConnection(current.options.connection)
+		router.unparkConnection(current.group)
 		return
 	}
-	router.activeSlots.ReleaseSlot(current.home)
+	router.activeCount--
+	current.home.activeCount--
 	if current.isInBurst {
 		current.isInBurst = false
 		router.burst.endCall(router.engine.now.Monotonic)

@@ -13,7 +13,7 @@ func isRaise(request *protocol.Request) bool {
 
 // advanceRaise handles the response to one step of a raise.
 func (router *router) advanceRaise(current *call, response *protocol.Response) {
-	request, code := &current.request, response.Code
+	request, code := current.request, response.Code
 	switch operation := request.Operation; {
 	case operation == protocol.OperationAdjust && code == protocol.CodeOK:
 		request.Query = &protocol.Query{Claim: response.Claim, ClaimCallID: current.id}
@@ -39,7 +39,7 @@ func (router *router) advanceRaise(current *call, response *protocol.Response) {
 // startStep takes a new call id, so that a repeated response to one step cannot pass for the next one's.
 func (router *router) startStep(current *call, operation protocol.Operation) {
 	current.request.Operation, current.id = operation, router.takeCallID(int(current.id&slotMask))
-	shard, _ := selectShard(router.engine.config.Cluster, &current.request)
+	shard, _ := selectShard(router.engine.config.Cluster, current.request)
 	if failpoint.IsEnabled("limit_increased_outside_origin") {
 		shard = current.route.shard
 	}

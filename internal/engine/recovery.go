@@ -87,19 +87,24 @@ func (engine *Engine) describeRecoveries(to topology.NodeID, packet *protocol.Pa
 	}
 }
 
-func (engine *Engine) executeWithoutShard(token uint64, request *protocol.Request) {
+func (engine *Engine) executeWithoutShard(origin callOrigin, request *protocol.Request) {
 	if request.Operation == protocol.OperationRecoverNode && request.Query != nil && request.Query.Recovery != nil {
-		engine.executeNodeStep(token, request.Query.Recovery)
+		engine.executeNodeStep(origin, request.Query.Recovery)
 	} else {
-		engine.config.Respond(token, &protocol.Response{Code: engine.getUnknownShardCode(request.ID)})
+		engine.router.deliverResponse(origin, &protocol.Response{Code: engine.getUnknownShardCode(request.ID)})
 	}
 }
 
 // executeNodeStep executes OperationRecoverNode.
-func (engine *Engine) executeNodeStep(token uint64, request *protocol.RecoveryRequest) {
+func (engine *Engine) executeNodeStep(origin callOrigin, request *protocol.RecoveryRequest) {
 	report := &protocol.RecoveryReport{RecoveriesHash: engine.config.Cluster.HashRecoveries()}
+	router := engine.router
+	router.nodeSteps[origin] = true
 	respond := func() {
-		engine.config.Respond(token, &protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Recovery: report}})
+		if router.nodeSteps[origin] {
+			delete(router.nodeSteps, origin)
+			router.deliverResponse(origin, &protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Recovery: report}})
+		}
 	}
 	switch request.Step {
 	case protocol.RecoveryStepListLogs:

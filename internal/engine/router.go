@@ -38,27 +38,28 @@ const (
 	callForwarded
 )
 
+// call is small, since a busy node has thousands and they pass through its cache twice.
 type call struct {
 	// id is the slot's index in the low bits and a sequence number above, so late responses miss.
-	id    uint64
-	token uint64
-	state callState
+	id uint64
+	// callOrigin is zero once the call is detached.
+	callOrigin
+	// request is that of the group, unless the call has steps or is detached.
+	request *protocol.Request
+	route   *route
+	// The call holds an active slot of home, its first route, until it takes a slot of parkedPool.
+	home              *route
+	parkedPool        string
+	startedAt, sentAt time.Duration
+	repeatCount       int32
+	state             callState
 	// rejection is the origin's response to a raise, while the id is being unclaimed.
 	rejection           protocol.Code
 	isRejectionReplayed bool
-	request             protocol.Request
-	options             callOptions
-	route               *route
-	// The call holds an active slot of home, its first route, until it takes a slot of parkedPool.
-	home       *route
-	parkedPool string
 	// isMeasured is set while admission control counts the call and its latency.
 	isMeasured bool
 	// isInBurst is set while router.burst counts the call.
 	isInBurst        bool
-	startedAt        time.Duration
-	sentAt           time.Duration
-	repeatCount      int
 	hasStandbyCopies bool
 	// isStale is set from a protocol.CodeStaleCall until the next send. staleCount counts those responses.
 	isStale    bool
@@ -77,12 +78,17 @@ type router struct {
 	// readyCalls are sent by the next advance, outside any allocator's callback.
 	readyCalls []uint64
 	scanAt     time.Duration
-	// admission limits the active calls of this node. The caller of Submit enforces it.
-	admission   admission
-	burst       burstLimit
-	activeSlots *quota.Table[*route]
+	// partialGroups have responses that are reported when the iteration ends.
+	partialGroups, spareGroups []*callGroup
+	// nodeSteps are the requests in progress that no shard executes.
+	nodeSteps map[callOrigin]bool
+	// admission limits the active calls of this node. The caller of SubmitGroup enforces it.
+	admission admission
+	burst     burstLimit
+	// activeCount is the sum of route.activeCount.
+	activeCount int
 	parkedSlots *quota.Table[string]
-	// connectionSlots counts, by pool, each Connection that has a parked call.
+	// connectionSlots counts, by pool, each connection that has a parked call.
 	connectionSlots *quota.Table[string]
 	// standbyRequests are from other sites, oldest first.
 	standbyRequests []standbyRequest
@@ -93,7 +99,7 @@ func newRouter(engine *Engine) *router {
 	// A random start keeps responses meant for an earlier process from matching.
 	return &router{
 		engine: engine, sequence: engine.config.Random.Uint64(), scanAt: deadline.Never,
-		activeSlots: quota.NewTable[*route](maxActiveCalls), parkedSlots: quota.NewTable[string](maxParkedCalls), detached: newDetachedCalls(),
+		nodeSteps: map[callOrigin]bool{}, parkedSlots: quota.NewTable[string](maxParkedCalls), detached: newDetachedCalls(),
 	}
 }
 
@@ -118,34 +124,43 @@ func selectShard(cluster *topology.Cluster, request *protocol.Request) (shard to
 	}
 }
 
-func (router *router) startCall(token uint64, request *protocol.Request) {
-	router.startCallWithOptions(token, request, callOptions{})
-}
-
-func (router *router) startCallWithOptions(token uint64, request *protocol.Request, options callOptions) {
+// findHome returns the route of the request's first step, or nil.
+func (router *router) findHome(request *protocol.Request) *route {
 	engine := router.engine
 	if isChildCreation(request) {
 		request = makeRegistration(*request)
 	}
 	shard, isValid := selectShard(engine.config.Cluster, request)
 	if !isValid {
-		engine.executeWithoutShard(token, request)
-		return
-	}
-	if request.IsRemote && len(engine.config.Cluster.Sites) == 1 {
-		engine.config.Respond(token, &protocol.Response{Code: engine.getSingleSiteCode()})
-		return
+		return nil
 	}
 	if failpoint.IsEnabled("id_has_two_home_shards") {
 		if request.ID != "" && request.ID[0] != '@' {
 			shard = engine.config.Cluster.GetBroker(request.ID, engine.config.Node.GetSiteIndex())
 		}
 	}
-	now, home := engine.now.Monotonic, engine.directory.getRoute(shard)
+	return engine.directory.getRoute(shard)
+}
+
+func (router *router) startCall(origin callOrigin, home *route) {
+	engine, request, now := router.engine, &origin.group.Requests[origin.index], router.engine.now.Monotonic
+	switch {
+	case home == nil:
+		engine.executeWithoutShard(origin, request)
+		return
+	case request.IsRemote && len(engine.config.Cluster.Sites) == 1:
+		router.deliverResponse(origin, &protocol.Response{Code: engine.getSingleSiteCode()})
+		return
+	case isChildCreation(request):
+		request = makeRegistration(*request)
+	case isRaise(request):
+		request = new(*request) // Its steps change it.
+	}
 	// Calls without an id are few, and keep pool status and audits working under overload.
 	isMeasured := request.ID != ""
-	if !router.activeSlots.HasRoom(home) || isMeasured && home.pendingCount >= request.Operation.GetClass().ScaleLimit(home.admission.getLimit(now)) {
-		engine.config.Respond(token, &protocol.Response{Code: protocol.CodeOverloaded})
+	if !quota.HasRoom(maxActiveCalls, router.activeCount, home.activeCount) ||
+		isMeasured && home.pendingCount >= request.Operation.GetClass().ScaleLimit(home.admission.getLimit(now)) {
+		router.deliverResponse(origin, &protocol.Response{Code: protocol.CodeOverloaded})
 		return
 	}
 	slot := len(router.calls)
@@ -154,14 +169,15 @@ func (router *router) startCallWithOptions(token uint64, request *protocol.Reque
 	} else {
 		router.calls = append(router.calls, call{})
 	}
-	router.calls[slot] = call{id: router.takeCallID(slot), token: token, request: *request, options: options, route: home, home: home, isMeasured: isMeasured, startedAt: now}
+	router.calls[slot] = call{id: router.takeCallID(slot), callOrigin: origin, request: request, route: home, home: home, isMeasured: isMeasured, startedAt: now}
 	if request.IsRemote {
 		router.calls[slot].id |= remoteCallFlag
 	}
 	if request.Operation.PreventsExpiry() {
-		router.calls[slot].request.ReceivedAtMillis = engine.now.WallMillis
+		request.ReceivedAtMillis = engine.now.WallMillis
 	}
-	router.activeSlots.TakeSlot(home)
+	router.activeCount++
+	home.activeCount++
 	if isMeasured {
 		home.pendingCount++
 	}
@@ -202,7 +218,7 @@ func (router *router) sendCall(current *call) {
 			current.isInBurst = true
 			router.burst.pendingCount++
 		}
-		engine.execute(route.shard, allocator.Caller{Node: engine.config.Node, CallID: current.id}, &current.request)
+		engine.execute(route.shard, allocator.Caller{Node: engine.config.Node, CallID: current.id}, current.request)
 		return
 	}
 	if route.node == engine.config.Node {
@@ -222,7 +238,7 @@ func (router *router) sendCall(current *call) {
 }
 
 func (current *call) makeForwardedRequest(isStandby bool) protocol.ForwardedRequest {
-	forwarded := protocol.ForwardedRequest{CallID: current.id, Shard: current.route.shard, Request: current.request, IsStandby: isStandby}
+	forwarded := protocol.ForwardedRequest{CallID: current.id, Shard: current.route.shard, Request: *current.request, IsStandby: isStandby}
 	forwarded.Request.NextRefusalNumber = current.route.closedRefusalCount + 1
 	return forwarded
 }
@@ -257,9 +273,9 @@ func (router *router) completeCall(id uint64, response *protocol.Response) {
 	case response.Code == protocol.CodeStaleCall:
 		current.isStale, current.route.closedRefusalCount = true, response.ClosedRefusalCount
 		router.markReady(current)
-	case isRaise(&current.request):
+	case isRaise(current.request):
 		router.advanceRaise(current, response)
-	case isChildCreation(&current.request):
+	case isChildCreation(current.request):
 		router.advanceChildCreation(current, response)
 	default:
 		router.engine.recordRouting(current, response)
@@ -280,7 +296,7 @@ func (router *router) respondUnmeasured(current *call, response *protocol.Respon
 		router.detached.releaseSlot(current)
 	} else {
 		router.releaseSlot(current)
-		router.engine.config.Respond(current.token, response)
+		router.deliverResponse(current.callOrigin, response)
 	}
 	router.freeSlots = append(router.freeSlots, int(current.id&slotMask))
 	*current = call{}
@@ -290,7 +306,7 @@ func (router *router) observeLatency(current *call) {
 	home, now := current.home, router.engine.now.Monotonic
 	home.admission.observeResponse(now, now-current.startedAt, shardTargetLatency, home.pendingCount)
 	if home.shard.GetSiteIndex() == router.engine.config.Node.GetSiteIndex() {
-		router.admission.observeResponse(now, now-current.startedAt, NodeTargetLatency, router.activeSlots.GetTotalCount())
+		router.admission.observeResponse(now, now-current.startedAt, NodeTargetLatency, router.activeCount)
 	}
 }
 

@@ -25,16 +25,18 @@ func (table *Table[Owner]) SetLimit(limit int) { table.limit = limit }
 
 // HasRoom reports whether owner may take another slot.
 func (table *Table[Owner]) HasRoom(owner Owner) bool {
-	return table.isBelowShare(table.counts[owner], table.limit-table.totalCount)
+	return HasRoom(table.limit, table.totalCount, table.counts[owner])
 }
 
 // ExceedsShare reports whether owner could not take a slot again after releasing it.
 func (table *Table[Owner]) ExceedsShare(owner Owner) bool {
-	return !table.isBelowShare(table.counts[owner]-1, table.limit-table.totalCount+1)
+	return !HasRoom(table.limit, table.totalCount-1, table.counts[owner]-1)
 }
 
-func (table *Table[Owner]) isBelowShare(ownCount, freeCount int) bool {
-	return freeCount > 0 && ownCount < max(reservedSlotsPerOwner, 2*(freeCount-table.limit/4))
+// HasRoom is the rule of a Table, for owners that count their own slots.
+func HasRoom(limit, totalCount, ownCount int) bool {
+	freeCount := limit - totalCount
+	return freeCount > 0 && ownCount < max(reservedSlotsPerOwner, 2*(freeCount-limit/4))
 }
 
 // TakeSlot counts a slot for owner, whether or not it has room.

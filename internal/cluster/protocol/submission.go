@@ -7,13 +7,15 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// Submission is a group of requests from a client's stream. Its slices have one length.
+// Submission is a group of requests that arrived together. The engine uses it until it has reported the last response.
 type Submission struct {
 	Requests  []Request
 	Responses []Response
-	// Timeouts shorten the node's own timeout, unless they are 0.
+	// Timeouts is nil, or has an element for each request. One that is not 0 shortens the node's own timeout.
 	Timeouts []time.Duration
-	Observer Observer
+	// HoldsConnection is set if a client's connection is occupied until the last response.
+	HoldsConnection bool
+	Observer        Observer
 	// Wakeup is signalled after each loop iteration that set a response, so that its responses share a packet.
 	Wakeup Wakeup
 }
@@ -24,8 +26,8 @@ type Observer interface {
 	ObserveParked(index int)
 	// ObserveForwarded precedes the response to a request that another node of this site decided.
 	ObserveForwarded(index int, leader topology.NodeID)
-	// ObserveResponse is the last call for a request. Responses[index] is set.
-	ObserveResponse(index int)
+	// ObserveResponses is the last call for the requests at indexes, whose Responses are set. It must not keep indexes.
+	ObserveResponses(indexes []int)
 }
 
 // Wakeup wakes the goroutine that sends the responses of a Submission.

@@ -27,7 +27,7 @@ type Backend interface {
 	// Execute blocks until responses[i] holds the result of requests[i] for every i. It may keep the requests'
 	// strings and Query, but neither slice.
 	Execute(requests []protocol.Request, responses []protocol.Response)
-	// SubmitObserved returns at once. It uses submission until its last ObserveResponse.
+	// SubmitObserved returns at once. It uses submission until its last ObserveResponses.
 	SubmitObserved(submission *protocol.Submission)
 	GetNodeID() topology.NodeID
 	// SelectShards returns the home of each of count new ids for pool, which is "" if it is unknown.

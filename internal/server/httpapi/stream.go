@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// maxUnwrittenEvents is the backlog at which a stream is no longer read, until its client reads. Calls
+	// maxUnwrittenLines is the backlog at which a stream is no longer read, until its client reads. Calls
 	// in progress do not count: the node limits those by shard and pool, so that slow ones block no others.
-	maxUnwrittenEvents = 1024
+	maxUnwrittenLines = 1024
 )
 
 // stream serves one GET /v1/stream. This file reads its calls, and stream_writer.go writes their results.
@@ -35,6 +35,8 @@ type stream struct {
 
 	mutex  sync.Mutex
 	events []streamEvent
+	// unwrittenCount is the number of lines of events.
+	unwrittenCount int
 	// pendingCount is the number of calls that the backend has not completed.
 	pendingCount int
 	// pendingTickCount runs while calls are pending and nothing is written, and idleTickCount while nothing is read.
@@ -45,8 +47,10 @@ type stream struct {
 // streamBatch is the valid calls of one read.
 type streamBatch struct {
 	protocol.Submission
-	stream         *stream
-	calls          []streamCall
+	stream *stream
+	calls  []streamCall
+	// completed lists the requests in order of completion. It never grows past its capacity, so events can share it.
+	completed      []int
 	unwrittenCount int
 	startedAt      time.Time
 }
@@ -97,7 +101,7 @@ func (stream *stream) endStream() {
 func (stream *stream) waitForRoom() bool {
 	for {
 		stream.mutex.Lock()
-		hasRoom, isEnded := len(stream.events) < maxUnwrittenEvents, stream.isEnded
+		hasRoom, isEnded := stream.unwrittenCount < maxUnwrittenLines, stream.isEnded
 		stream.idleTickCount = 0
 		stream.mutex.Unlock()
 		if hasRoom || isEnded {
@@ -152,7 +156,7 @@ func (stream *stream) rejectCalls(callCount int, problem *Problem, detail string
 	if problem == problemOverloaded {
 		stream.server.shedCounts[shedRequestLimit].Add(uint64(callCount))
 	}
-	stream.addEvent(streamEvent{rejection: &streamRejection{stream.nextIndex, callCount, problem, detail}}, 0)
+	stream.addEvent(streamEvent{rejection: &streamRejection{stream.nextIndex, callCount, problem, detail}})
 	stream.nextIndex += int64(callCount)
 	stream.writerWakeup.Signal()
 }
@@ -197,6 +201,7 @@ func (stream *stream) submitLines(lines []byte, token *credentials.Token) []byte
 		return lines
 	}
 	batch.Responses = slices.Grow(batch.Responses[:0], count)[:count]
+	batch.completed = slices.Grow(batch.completed[:0], count)
 	batch.stream, batch.Observer, batch.Wakeup = stream, batch, stream.writerWakeup
 	batch.unwrittenCount, batch.startedAt = count, time.Now()
 	stream.mutex.Lock()

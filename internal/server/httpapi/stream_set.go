@@ -119,7 +119,7 @@ func (set *streamSet) broadcastEvent(event streamEvent) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	for member := range set.members {
-		member.addEvent(event, 0)
+		member.addEvent(event)
 		member.writerWakeup.Signal()
 	}
 }

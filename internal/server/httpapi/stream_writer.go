@@ -26,13 +26,14 @@ type writerBuffers struct {
 
 var writerBufferPool = sync.Pool{New: func() any { return &writerBuffers{} }}
 
-// streamEvent is one line to write: a stall notice, a rejection, or the progress of the request at index in batch.
+// streamEvent is a stall notice, a rejection, the parking of the request at index in batch, or the results of those at completed.
 type streamEvent struct {
 	stalledNode string
 	rejection   *streamRejection
 	batch       *streamBatch
 	index       int
 	isParked    bool
+	completed   []int
 }
 
 // streamRejection is the result of consecutive calls that reached no shard.
@@ -45,22 +46,28 @@ type streamRejection struct {
 
 // ObserveParked wakes nobody: the notice leaves with the next result or tick.
 func (batch *streamBatch) ObserveParked(index int) {
-	batch.stream.addEvent(streamEvent{batch: batch, index: index, isParked: true}, 0)
+	batch.stream.addEvent(streamEvent{batch: batch, index: index, isParked: true})
 }
 
 func (batch *streamBatch) ObserveForwarded(index int, leader topology.NodeID) {
 	batch.calls[index].leader, batch.calls[index].isForwarded = leader, true
 }
 
-func (batch *streamBatch) ObserveResponse(index int) {
-	batch.stream.addEvent(streamEvent{batch: batch, index: index}, 1)
+func (batch *streamBatch) ObserveResponses(indexes []int) {
+	stream := batch.stream
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	batch.completed = append(batch.completed, indexes...)
+	stream.events = append(stream.events, streamEvent{batch: batch, completed: batch.completed[len(batch.completed)-len(indexes):]})
+	stream.pendingCount -= len(indexes)
+	stream.unwrittenCount += len(indexes)
 }
 
-func (stream *stream) addEvent(event streamEvent, completedCount int) {
+func (stream *stream) addEvent(event streamEvent) {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	stream.events = append(stream.events, event)
-	stream.pendingCount -= completedCount
+	stream.unwrittenCount++
 }
 
 func (stream *stream) handleTick(tickCount int) {
@@ -97,6 +104,7 @@ func (stream *stream) writeEvents() {
 		buffers := writerBufferPool.Get().(*writerBuffers)
 		stream.mutex.Lock()
 		isWriteDue, isCloseDue, isEnded := stream.isWriteDue(), stream.isCloseDue(), stream.isEnded
+		stream.unwrittenCount = 0
 		if buffers.events, stream.events = stream.events, buffers.events[:0]; isWriteDue {
 			stream.pendingTickCount = 0
 		}
@@ -120,22 +128,36 @@ func (stream *stream) writeEvents() {
 
 // writeMessages writes buffers.events, or one empty message if there are none.
 func (stream *stream) writeMessages(buffers *writerBuffers) error {
-	for unwritten := buffers.events; ; {
-		for buffers.output = buffers.output[:0]; len(unwritten) > 0 && len(buffers.output) < linestream.FullMessageSize; unwritten = unwritten[1:] {
-			event := &unwritten[0]
-			if stream.conn.HasFrames() {
-				buffers.output = buffers.frames.appendEvent(buffers.output, stream.server, event)
-			} else {
-				buffers.output = append(stream.server.appendStreamEvent(buffers.output, event), '\n')
+	buffers.output = buffers.output[:0]
+	for position := range buffers.events {
+		event := &buffers.events[position]
+		if event.completed == nil {
+			if err := stream.writeLine(buffers, event); err != nil {
+				return err
 			}
-			if event.batch != nil && !event.isParked {
-				event.batch.recordWrittenResult()
+			continue
+		}
+		for _, event.index = range event.completed {
+			if err := stream.writeLine(buffers, event); err != nil {
+				return err
 			}
 		}
-		if err := stream.conn.WriteMessage(buffers.output); err != nil || len(unwritten) == 0 {
-			return err
-		}
+		event.batch.recordWrittenResults(len(event.completed))
 	}
+	return stream.conn.WriteMessage(buffers.output)
+}
+
+// writeLine adds the line of event to buffers.output, which it first sends if it is full.
+func (stream *stream) writeLine(buffers *writerBuffers, event *streamEvent) (err error) {
+	if len(buffers.output) >= linestream.FullMessageSize {
+		err, buffers.output = stream.conn.WriteMessage(buffers.output), buffers.output[:0]
+	}
+	if stream.conn.HasFrames() {
+		buffers.output = buffers.frames.appendEvent(buffers.output, stream.server, event)
+	} else {
+		buffers.output = append(stream.server.appendStreamEvent(buffers.output, event), '\n')
+	}
+	return err
 }
 
 func (server *Server) appendStreamEvent(output []byte, event *streamEvent) []byte {
@@ -162,9 +184,9 @@ func (server *Server) appendStreamEvent(output []byte, event *streamEvent) []byt
 	return server.appendResult(output, &batch.Requests[event.index], &batch.Responses[event.index])
 }
 
-// recordWrittenResult recycles the batch after its last result.
-func (batch *streamBatch) recordWrittenResult() {
-	if batch.unwrittenCount--; batch.unwrittenCount == 0 {
+// recordWrittenResults recycles the batch after its last result.
+func (batch *streamBatch) recordWrittenResults(count int) {
+	if batch.unwrittenCount -= count; batch.unwrittenCount == 0 {
 		batch.stream.server.metrics.streamDuration().Observe(time.Since(batch.startedAt).Seconds())
 		batch.stream = nil
 		streamBatchPool.Put(batch)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
@@ -31,10 +30,6 @@ func (node *Node) openEngine() (err error) {
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: node.config.Logger,
 		Send:     node.sendPacket,
 		ReadSite: node.startSiteRead,
-		Respond: func(token uint64, response *protocol.Response) {
-			response.Routing.Load = adjustLoad(response.Routing.Load, runtime.NumCPU())
-			node.completeOnLoop(node.pending.remove(token), response)
-		},
 	})
 	if err != nil {
 		return err
@@ -49,7 +44,8 @@ func (node *Node) openEngine() (err error) {
 
 func (node *Node) closeEngine() error {
 	node.executor.isStopped = true
-	node.failPendingRequests()
+	node.engine.AbandonCalls()
+	node.signalWakeups()
 	node.executor.running.Wait()
 	return node.engine.Close()
 }
@@ -149,15 +145,7 @@ func (node *Node) handleEvents(now engine.Time, group *events) {
 		packetPool.Put(inbound.packet)
 	}
 	for _, submitted := range group.submissions {
-		// The last response returns the submission to its caller, so the slice is read first.
-		requests := submitted.requests
-		for index := range requests {
-			if token := node.pending.add(pendingRequest{submitted, index}); submitted.observed != nil {
-				node.engine.SubmitObserved(now, token, submitted.observed, index)
-			} else {
-				node.engine.SubmitOnConnection(now, token, &requests[index], &submitted.connection)
-			}
-		}
+		node.engine.SubmitGroup(now, &submitted.group)
 	}
 }
 

@@ -77,7 +77,6 @@ type Node struct {
 	clock           engineClock
 	engine          *engine.Engine
 	executor        *executor
-	pending         pendingTable
 	wakeups         []protocol.Wakeup
 	sendBuffer      []byte
 	iterationEvents events
@@ -124,7 +123,7 @@ func (node *Node) close() {
 	var group events
 	node.inbox.swap(&group)
 	for _, submitted := range append(group.submissions, node.iterationEvents.submissions...) {
-		node.rejectAll(submitted, protocol.CodeHomeUnreachable)
+		submitted.rejectAll(protocol.CodeHomeUnreachable)
 	}
 	close(node.stopped)
 	node.transport.Close()

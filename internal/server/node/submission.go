@@ -1,9 +1,11 @@
 package node
 
 import (
+	"runtime"
 	"sync"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/engine"
 )
 
@@ -14,59 +16,70 @@ const maxPendingRequests = engine.MaxCalls
 // has more to parse meanwhile.
 const maxInlineRequests = 16
 
-// submission is one call of Execute, Submit or SubmitObserved.
+// submission is one call of Execute, Submit or SubmitObserved. It is the observer of its own group.
 type submission struct {
-	requests  []protocol.Request
-	responses []protocol.Response
-	// completed receives each completed index if the caller streams. Otherwise done receives one value.
-	completed      chan<- int
-	done           chan struct{}
+	group          protocol.Submission
+	node           *Node
 	remainingCount int
-	connection     engine.Connection
-	// observed replaces both channels. Its owner reuses it after the last response, so wakeup is a copy.
-	observed *protocol.Submission
-	wakeup   protocol.Wakeup
+	// The responses go to observer or to completed, if either is set. Otherwise done receives one value after the last.
+	observer  protocol.Observer
+	completed chan<- int
+	done      chan struct{}
 }
 
 var submissionPool = sync.Pool{New: func() any { return &submission{done: make(chan struct{}, 1)} }}
+
+func (node *Node) takeSubmission(group protocol.Submission) *submission {
+	taken := submissionPool.Get().(*submission)
+	taken.group, taken.node, taken.remainingCount, taken.observer = group, node, len(group.Requests), group.Observer
+	taken.group.Observer = taken
+	return taken
+}
+
+func (submitted *submission) recycle() {
+	*submitted = submission{done: submitted.done}
+	submissionPool.Put(submitted)
+}
 
 // Execute blocks until responses[i] holds the result of requests[i] for every i.
 func (node *Node) Execute(requests []protocol.Request, responses []protocol.Response) {
 	if len(requests) == 0 {
 		return
 	}
-	pooled := submissionPool.Get().(*submission)
-	pooled.requests, pooled.responses = requests, responses
-	node.enqueue(pooled)
-	<-pooled.done
-	pooled.requests, pooled.responses = nil, nil
-	submissionPool.Put(pooled)
+	submitted := node.takeSubmission(protocol.Submission{Requests: requests, Responses: responses, HoldsConnection: true})
+	node.enqueue(submitted)
+	<-submitted.done
+	submitted.recycle()
 }
 
 // Submit waits for no response. For every i, it sets responses[i] and then sends i on completed, whose
 // capacity must be at least len(requests).
 func (node *Node) Submit(requests []protocol.Request, responses []protocol.Response, completed chan<- int) {
-	node.enqueue(&submission{requests: requests, responses: responses, completed: completed})
+	if len(requests) == 0 {
+		return
+	}
+	submitted := node.takeSubmission(protocol.Submission{Requests: requests, Responses: responses, HoldsConnection: true})
+	submitted.completed = completed
+	node.enqueue(submitted)
 }
 
-// SubmitObserved waits for no response, and reports each to the submission's observer.
-func (node *Node) SubmitObserved(observed *protocol.Submission) {
-	node.enqueue(&submission{requests: observed.Requests, responses: observed.Responses, observed: observed, wakeup: observed.Wakeup})
+// SubmitObserved waits for no response, and reports them to the observer of group, which has at least one request.
+func (node *Node) SubmitObserved(group *protocol.Submission) {
+	node.enqueue(node.takeSubmission(*group))
 }
 
 func (node *Node) enqueue(added *submission) {
-	added.remainingCount, added.connection = len(added.requests), engine.Connection{}
-	if node.pendingRequestCount.Add(int64(len(added.requests))) > maxPendingRequests {
-		node.rejectAll(added, protocol.CodeOverloaded)
+	if node.pendingRequestCount.Add(int64(added.remainingCount)) > maxPendingRequests {
+		added.rejectAll(protocol.CodeOverloaded)
 	} else if !node.addSubmission(added) {
-		node.rejectAll(added, protocol.CodeHomeUnreachable)
+		added.rejectAll(protocol.CodeHomeUnreachable)
 	}
 }
 
 // addSubmission reports false if the loop has ended.
 func (node *Node) addSubmission(added *submission) bool {
 	enqueue := func(queued *events) { queued.submissions = append(queued.submissions, added) }
-	if added.observed == nil || len(added.requests) <= maxInlineRequests {
+	if added.observer == nil || added.remainingCount <= maxInlineRequests {
 		return node.addAndRun(enqueue)
 	}
 	isAdded, isOwner := node.inbox.add(enqueue)
@@ -76,19 +89,58 @@ func (node *Node) addSubmission(added *submission) bool {
 	return isAdded
 }
 
-func (node *Node) rejectAll(rejected *submission, code protocol.Code) {
-	for index := range len(rejected.requests) {
-		node.complete(pendingRequest{rejected, index}, &protocol.Response{Code: code})
+// rejectAll ends a submission that no engine has.
+func (submitted *submission) rejectAll(code protocol.Code) {
+	indexes, wakeup := make([]int, submitted.remainingCount), submitted.group.Wakeup
+	for index := range indexes {
+		indexes[index], submitted.group.Responses[index] = index, protocol.Response{Code: code}
 	}
-	rejected.wakeup.Signal()
+	submitted.deliverResponses(indexes)
+	wakeup.Signal()
 }
 
-// completeOnLoop leaves the wakeup of a stream's writer to signalWakeups.
-func (node *Node) completeOnLoop(pending pendingRequest, response *protocol.Response) {
-	if wakeup, count := pending.submission.wakeup, len(node.wakeups); wakeup != nil && (count == 0 || node.wakeups[count-1] != wakeup) {
+func (submitted *submission) ObserveParked(index int) {
+	if submitted.observer != nil {
+		submitted.observer.ObserveParked(index)
+	}
+}
+
+func (submitted *submission) ObserveForwarded(index int, leader topology.NodeID) {
+	if submitted.observer != nil {
+		submitted.observer.ObserveForwarded(index, leader)
+	}
+}
+
+// ObserveResponses leaves the wakeup of a stream's writer to signalWakeups.
+func (submitted *submission) ObserveResponses(indexes []int) {
+	for _, index := range indexes {
+		routing := &submitted.group.Responses[index].Routing
+		routing.Load = adjustLoad(routing.Load, runtime.NumCPU())
+	}
+	node := submitted.node
+	if wakeup, count := submitted.group.Wakeup, len(node.wakeups); wakeup != nil && (count == 0 || node.wakeups[count-1] != wakeup) {
 		node.wakeups = append(node.wakeups, wakeup)
 	}
-	node.complete(pending, response)
+	submitted.deliverResponses(indexes)
+}
+
+func (submitted *submission) deliverResponses(indexes []int) {
+	submitted.node.pendingRequestCount.Add(-int64(len(indexes)))
+	submitted.remainingCount -= len(indexes)
+	switch {
+	case submitted.observer != nil:
+		submitted.observer.ObserveResponses(indexes)
+	case submitted.completed != nil:
+		for _, index := range indexes {
+			submitted.completed <- index
+		}
+	case submitted.remainingCount == 0:
+		submitted.done <- struct{}{}
+		return // Execute recycles it.
+	}
+	if submitted.remainingCount == 0 {
+		submitted.recycle()
+	}
 }
 
 func (node *Node) signalWakeups() {
@@ -96,57 +148,4 @@ func (node *Node) signalWakeups() {
 		wakeup.Signal()
 	}
 	node.wakeups = node.wakeups[:0]
-}
-
-// pendingRequest is one request of a submission.
-type pendingRequest struct {
-	submission *submission
-	index      int
-}
-
-func (node *Node) complete(pending pendingRequest, response *protocol.Response) {
-	owner := pending.submission
-	owner.responses[pending.index] = *response
-	node.pendingRequestCount.Add(-1)
-	if owner.observed != nil {
-		owner.observed.Observer.ObserveResponse(pending.index)
-	} else if owner.completed != nil {
-		owner.completed <- pending.index
-	} else if owner.remainingCount--; owner.remainingCount == 0 {
-		owner.done <- struct{}{}
-	}
-}
-
-// pendingTable maps the engine's tokens to requests. Only the loop uses it.
-type pendingTable struct {
-	slots      []pendingRequest
-	freeTokens []uint64
-}
-
-func (table *pendingTable) add(pending pendingRequest) (token uint64) {
-	if lastIndex := len(table.freeTokens) - 1; lastIndex >= 0 {
-		token, table.freeTokens = table.freeTokens[lastIndex], table.freeTokens[:lastIndex]
-		table.slots[token] = pending
-		return token
-	}
-	table.slots = append(table.slots, pending)
-	return uint64(len(table.slots) - 1)
-}
-
-func (table *pendingTable) remove(token uint64) pendingRequest {
-	pending := table.slots[token]
-	table.slots[token] = pendingRequest{}
-	table.freeTokens = append(table.freeTokens, token)
-	return pending
-}
-
-// failPendingRequests responds to the requests of an engine that has stopped. They may have committed.
-func (node *Node) failPendingRequests() {
-	for _, pending := range node.pending.slots {
-		if pending.submission != nil {
-			node.completeOnLoop(pending, &protocol.Response{Code: protocol.CodeTimeout})
-		}
-	}
-	node.pending = pendingTable{}
-	node.signalWakeups()
 }

@@ -169,7 +169,7 @@ func (backend *Backend) SubmitObserved(submission *protocol.Submission) {
 				backend.Observe(submission, index)
 			}
 			submission.Responses[index] = backend.Respond(request)
-			observer.ObserveResponse(index)
+			observer.ObserveResponses([]int{index})
 			wakeup.Signal()
 		}()
 	}
