@@ -26,8 +26,6 @@ type recordIndex struct {
 	isSameKey func(firstOffset, secondOffset int64) bool
 	// queued holds the entries that are not in a table yet, oldest first.
 	queued []indexEntry
-	// prefetchSum keeps the compiler from removing the loads that fill the cache.
-	prefetchSum byte
 	// waitForInserts is nil unless a goroutine owns the tables. It returns the entries that insertEntries has left. Every
 	// use of the tables waits first, so no result depends on that goroutine's timing.
 	waitForInserts func() []indexEntry
@@ -81,7 +79,7 @@ func (x *recordIndex) insertEntries(entries []indexEntry, canReadLog bool) (rema
 // prefetchEntries overlaps the misses of the cache and the TLB that each access to a large index has.
 func (x *recordIndex) prefetchEntries(entries []indexEntry) {
 	for _, entry := range entries {
-		x.prefetchSum += x.getTable(entry.hash).prefetchSlots(entry.hash)
+		x.getTable(entry.hash).prefetchSlots(entry.hash)
 	}
 }
 

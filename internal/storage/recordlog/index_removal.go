@@ -3,7 +3,7 @@ package recordlog
 import "slices"
 
 // shrinkLoadPercent is the load below which a removal replaces a table with a smaller one.
-const shrinkLoadPercent = 70
+const shrinkLoadPercent = 63
 
 // removeEntries ignores entries that the index does not have.
 func (x *recordIndex) removeEntries(entries []indexEntry) {

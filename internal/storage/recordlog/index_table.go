@@ -1,6 +1,9 @@
 package recordlog
 
-import "github.com/escrowd/escrowd/internal/storage"
+import (
+	"github.com/escrowd/escrowd/internal/base/cpucache"
+	"github.com/escrowd/escrowd/internal/storage"
+)
 
 // An index entry is a 48-bit key hash and a 40-bit log offset. The offset is
 // stored plus one, so that an all-zero slot is empty.
@@ -10,11 +13,13 @@ const (
 	entrySize      = (hashBitCount + offsetBitCount) / 8
 	maxLogLength   = 1<<offsetBitCount - 1
 
-	// The load stays between these values, which is 12.2 to 14.3 bytes per entry.
-	minLoadPercent = 77
-	maxLoadPercent = 90
+	// The load stays between these values, which is 12.9 to 15.7 bytes per entry. An insert moves about 1/(1-load)² entries.
+	minLoadPercent = 70
+	maxLoadPercent = 85
 
 	overflowSlotCount = 64
+	// prefetchSize covers the slots that most inserts read.
+	prefetchSize = 160
 )
 
 // entryArray is a packed array of index entries.
@@ -74,12 +79,9 @@ func (t *indexTable) getHomeSlot(hash uint64) int {
 	return int(hash << (64 - hashBitCount + t.depth) >> 32 * uint64(t.homeCount) >> 32)
 }
 
-// prefetchSlots loads the cache lines that an insert of hash usually reads. The
-// overflow slots keep the loads within the table.
-func (t *indexTable) prefetchSlots(hash uint64) (sum byte) {
-	const cacheLineSize = 64
-	lines := t.slots[t.getHomeSlot(hash)*entrySize:]
-	return lines[0] + lines[cacheLineSize] + lines[2*cacheLineSize] + lines[3*cacheLineSize]
+// prefetchSlots does not wait for the memory. The overflow slots keep the range within the table.
+func (t *indexTable) prefetchSlots(hash uint64) {
+	cpucache.LoadSlice(t.slots[t.getHomeSlot(hash)*entrySize:][:prefetchSize])
 }
 
 // findRun returns the slots [start, end) that hold hash. If there are none,

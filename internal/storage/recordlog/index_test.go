@@ -111,3 +111,30 @@ func TestRangeOfEntriesCrossesAnEmptyHomeSlot(t *testing.T) {
 		t.Errorf("entries=%v, expected the one of hash=%d", entries, uint64(hash))
 	}
 }
+
+// BenchmarkIndex grows an index as a leader does, in groups of prefetched lookups that are followed by their inserts, or as a follower does.
+func BenchmarkIndex(b *testing.B) {
+	for _, role := range []string{"leader", "follower"} {
+		b.Run(role, func(b *testing.B) {
+			index, random := newTestIndex(b, nil), storagetest.NewRandom(0)
+			group, found := make([]indexEntry, insertGroupSize), []indexEntry{}
+			var byteSum, entrySum int64
+			for offset := int64(0); offset < int64(b.N); {
+				for position := range group {
+					group[position], offset = indexEntry{random.Uint64N(1 << hashBitCount), offset}, offset+1
+				}
+				if role == "leader" {
+					index.prefetchEntries(group)
+					for _, entry := range group {
+						found = index.appendEntries(found[:0], entry.hash&^maxKeyKind, entry.hash|maxKeyKind)
+					}
+				}
+				if index.insertEntries(group, true); offset%(1<<18) == 0 {
+					entryCount, byteCount := index.measureUsage()
+					entrySum, byteSum = entrySum+entryCount, byteSum+byteCount
+				}
+			}
+			b.ReportMetric(float64(byteSum)/float64(max(entrySum, 1)), "B/entry")
+		})
+	}
+}
