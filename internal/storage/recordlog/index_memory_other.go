@@ -3,3 +3,5 @@
 package recordlog
 
 const populateFlag = 0
+
+func adviseHugePages([]byte) {}
