@@ -26,7 +26,6 @@ type recordIndex struct {
 	isSameKey func(firstOffset, secondOffset int64) bool
 	// queued holds the entries that are not in a table yet, oldest first.
 	queued []indexEntry
-	arena  *hugePageArena
 	// waitForInserts is nil unless a goroutine owns the tables. It returns the entries that insertEntries has left. Every
 	// use of the tables waits first, so no result depends on that goroutine's timing.
 	waitForInserts func() []indexEntry
@@ -155,7 +154,7 @@ func (x *recordIndex) growTable(hash uint64) {
 
 // createTable installs an empty table for the first depth bits of hash.
 func (x *recordIndex) createTable(hash uint64, depth, entryCount int) *indexTable {
-	table := newIndexTable(x.arena, depth, entryCount, hash+uint64(entryCount))
+	table := newIndexTable(depth, entryCount, hash+uint64(entryCount))
 	first := int(hash>>(hashBitCount-depth)) << (x.depth - depth)
 	for position := range 1 << (x.depth - depth) {
 		x.directory[first+position] = table
@@ -169,9 +168,6 @@ func (x *recordIndex) release() {
 	}
 	for _, table := range x.directory {
 		table.region.release()
-	}
-	if x.arena != nil {
-		x.arena.unused.release()
 	}
 	x.directory, x.queued, x.waitForInserts = nil, nil, nil
 }

@@ -50,7 +50,7 @@ func (l *indexLoader) addEntry(hash uint64, offset int64) {
 func (l *indexLoader) buildIndex(isSameKey func(firstOffset, secondOffset int64) bool) recordIndex {
 	// Large records leave the partitions too small for a table each.
 	depth := min(l.depth, computeIndexDepth(countEntries(l.partitions)))
-	index := recordIndex{directory: make([]*indexTable, 1<<depth), depth: depth, arena: &hugePageArena{}}
+	index := recordIndex{directory: make([]*indexTable, 1<<depth), depth: depth}
 	var mutex sync.Mutex
 	index.isSameKey = func(firstOffset, secondOffset int64) bool {
 		mutex.Lock()

@@ -1,11 +1,7 @@
 package recordlog
 
-import "golang.org/x/sys/unix"
+import "syscall"
 
 // populateFlag maps all pages at once. A page that is read before it is written
 // otherwise faults twice, the second time with a TLB shootdown.
-const populateFlag = unix.MAP_POPULATE
-
-func adviseHugePages(data []byte) {
-	_ = unix.Madvise(data, unix.MADV_HUGEPAGE) // Fails only if the kernel has no huge pages.
-}
+const populateFlag = syscall.MAP_POPULATE

@@ -3,5 +3,3 @@
 package recordlog
 
 const populateFlag = 0
-
-func adviseHugePages([]byte) {}

@@ -18,8 +18,6 @@ const (
 	maxLoadPercent = 85
 
 	overflowSlotCount = 64
-	// At minHugePageDepth an index has about 8 MiB, beside which the unused part of a huge page is small.
-	minHugePageDepth = 6
 	// prefetchSize covers the slots that most inserts read.
 	prefetchSize = 160
 )
@@ -59,21 +57,18 @@ type indexTable struct {
 
 // newIndexTable returns an empty table sized for entryCount entries. Varying
 // the load with jitter keeps tables from all filling up at the same time.
-func newIndexTable(arena *hugePageArena, depth, entryCount int, jitter uint64) *indexTable {
+func newIndexTable(depth, entryCount int, jitter uint64) *indexTable {
 	table := &indexTable{depth: depth, homeCount: overflowSlotCount + entryCount*100/(minLoadPercent+int(jitter%4))}
-	if size := (table.homeCount + overflowSlotCount) * entrySize; depth >= minHugePageDepth {
-		table.region = arena.allocateRegion(size)
-	} else {
-		table.region = allocateRegion(size, populateFlag)
-	}
-	table.slots = table.region.data
+	table.resizeSlots(table.homeCount + overflowSlotCount)
 	return table
 }
 
 func (t *indexTable) resizeSlots(slotCount int) {
 	region := allocateRegion(slotCount*entrySize, populateFlag)
-	copy(region.data, t.slots)
-	t.region.release()
+	if t.region != nil {
+		copy(region.data, t.slots)
+		t.region.release()
+	}
 	t.region, t.slots = region, region.data
 }
 

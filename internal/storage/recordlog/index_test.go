@@ -102,7 +102,7 @@ func (x *recordIndex) listOffsets(hash uint64) (offsets []int64) {
 }
 
 func TestRangeOfEntriesCrossesAnEmptyHomeSlot(t *testing.T) {
-	table := newIndexTable(nil, 0, 1000, 0)
+	table := newIndexTable(0, 1000, 0)
 	index := recordIndex{directory: []*indexTable{table}}
 	const hash = 1 << (hashBitCount - 1)
 	index.addEntry(hash, 7)
