@@ -670,6 +670,28 @@ paths:
         "200": {description: The metrics., content: {text/plain: {}}}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Rejected"}
+  /debug/pprof/:
+    get:
+      operationId: listProfiles
+      summary: The index of Go's profiles (role admin)
+      responses:
+        "200": {description: The index., content: {text/html: {}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Rejected"}
+  /debug/pprof/{profile}:
+    get:
+      operationId: getProfile
+      summary: One of Go's profiles of the node or proxy that responds (role admin)
+      parameters:
+        - {name: profile, in: path, required: true, description: "A name from the index, such as profile (CPU), heap, goroutine or trace.", schema: {type: string}}
+        - {name: seconds, in: query, description: "The duration of a CPU profile, a trace or a difference.", schema: {type: integer, minimum: 1, maximum: 60}}
+        - {name: debug, in: query, description: A value above 0 selects text., schema: {type: integer}}
+      responses:
+        "200": {description: The profile., content: {application/octet-stream: {}, text/plain: {}}}
+        "404": {description: No profile has that name., content: {text/plain: {}}}
+        "500": {description: A CPU profile or a trace is already in progress., content: {text/plain: {}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Rejected"}
   /healthz:
     get:
       operationId: getHealth
@@ -893,19 +915,20 @@ components:
     MinQuantity:
       allOf: [{$ref: "#/components/schemas/Quantity"}]
       description: The fewest units to accept, up to quantity. The response has the granted quantity.
-    Changes: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Items/items"}}
+    Changes: {type: array, maxItems: 16, items: {$ref: "#/components/schemas/Item"}}
     Items:
       type: array
       minItems: 1
       maxItems: 16
       description: Distinct pools. A request should list its scarcest pool first, and a response sorts them by name.
-      items:
-        type: object
-        additionalProperties: false
-        required: [pool, quantity]
-        properties:
-          pool: {$ref: "#/components/schemas/Name"}
-          quantity: {$ref: "#/components/schemas/Quantity"}
+      items: {$ref: "#/components/schemas/Item"}
+    Item:
+      type: object
+      additionalProperties: false
+      required: [pool, quantity]
+      properties:
+        pool: {$ref: "#/components/schemas/Name"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
     Problem:
       type: object
       additionalProperties: false

@@ -78,7 +78,7 @@ func TestDescriptionListsExactlyTheRoutes(t *testing.T) {
 func validateExample(fixture *fixture, description *openapi3.T, route *Route) (testResponse, error) {
 	item := description.Paths.Value(route.Pattern)
 	operation := item.GetOperation(route.Method)
-	parameters := map[string]string{"id": "a", "pool": "show", "shard": "fra%2F0", "file": "style.css"}
+	parameters := map[string]string{"id": "a", "pool": "show", "shard": "fra%2F0", "file": "style.css", "profile": "heap"}
 	path := route.prefix + parameters[route.parameterName] + route.suffix
 	if route.Method == http.MethodDelete {
 		path += "?force=true"

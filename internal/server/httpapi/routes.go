@@ -78,6 +78,8 @@ var routes = compileRoutes([]Route{
 	{Method: http.MethodPost, Pattern: RecoveryPath, Role: credentials.RoleAdmin, handle: (*Server).handleRecoveryStep, HasBody: true},
 	{Method: http.MethodGet, Pattern: PoolChangesPath, Role: credentials.RoleRead, handle: (*Server).handlePoolChanges, isLargeRead: true},
 	{Method: http.MethodGet, Pattern: "/metrics", Role: credentials.RoleRead, handle: (*Server).handleMetrics},
+	{Method: http.MethodGet, Pattern: ProfilePath, Role: credentials.RoleAdmin, handle: (*Server).WriteProfile},
+	{Method: http.MethodGet, Pattern: ProfilePath + "{profile}", Role: credentials.RoleAdmin, handle: (*Server).WriteProfile, isLargeRead: true},
 	{Method: http.MethodGet, Pattern: "/healthz", Role: rolePublic, handle: (*Server).handleHealth},
 	{Method: http.MethodGet, Pattern: "/readyz", Role: rolePublic, handle: (*Server).handleReadiness},
 	{Method: http.MethodGet, Pattern: "/openapi.yaml", Role: rolePublic, handle: (*Server).handleDescription},

@@ -178,7 +178,7 @@ func (fixture *fixture) compareResponses(t rapid.TB, call parityCall) (isSuccess
 func TestProxyRespondsLikeNode(t *testing.T) {
 	fixture := startFixture(t, respondByHash)
 	for _, route := range httpapi.ListRoutes() {
-		if selectRelayHandler(&route) == nil {
+		if selectRelayHandler(&route) == nil || strings.HasPrefix(route.Pattern, httpapi.ProfilePath) {
 			continue
 		}
 		calls := rapid.Custom(func(t *rapid.T) parityCall { return fixture.drawCall(t, route) })

@@ -72,6 +72,8 @@ func selectRelayHandler(route *httpapi.Route) relayHandler {
 		return (*relay).handlePoolList
 	case "/v1/events":
 		return (*relay).handleEvents
+	case httpapi.ProfilePath, httpapi.ProfilePath + "{profile}":
+		return (*relay).handleProfile
 	case "/v1/audits", "/v1/cluster", "/v1/cluster/status":
 		return (*relay).relayRequest
 	}
