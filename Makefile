@@ -71,7 +71,7 @@ lint: $(GOLANGCI_LINT)
 	set -e; for module in $(GO_MODULES); do (cd $$module && go vet ./... && $(GOLANGCI_LINT) run ./...); done
 	shellcheck .ci/run $$(git ls-files '*.sh')
 
-# Checks the types and the style of the dashboard, its test and the Node.js example.
+# Checks the types and the style of the dashboard, its test and the Node.js example, and compiles the types of api/openapi.yaml.
 lint-js: node_modules
 	npm run lint
 
