@@ -58,6 +58,8 @@ type Event struct {
 	// Channel is that of the grant, and Windows those of a schedule.
 	Channel string   `json:"channel,omitempty"`
 	Windows []Window `json:"windows,omitzero"`
+	// Version is that of the grant after the change. It is 0 if an earlier release has made the change.
+	Version uint64 `json:"version,omitzero"`
 }
 
 // EventPage is a part of one site's event feed.

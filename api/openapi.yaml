@@ -69,7 +69,7 @@ paths:
       responses:
         "201":
           description: Granted. A replay has the original body, so check Escrowd-Grant-State.
-          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}, Escrowd-Grant-State: {$ref: "#/components/headers/GrantState"}}
+          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}, Escrowd-Grant-State: {$ref: "#/components/headers/GrantState"}, Escrowd-Grant-Version: {$ref: "#/components/headers/GrantVersion"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Decision"}}}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
@@ -186,7 +186,7 @@ paths:
       responses:
         "200":
           description: Released.
-          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}}
+          headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}, Escrowd-Grant-Version: {$ref: "#/components/headers/GrantVersion"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Release"}}}
         "404": {$ref: "#/components/responses/NotFound"}
         "422": {$ref: "#/components/responses/Unprocessable"}
@@ -812,6 +812,7 @@ components:
     ETag: {description: "A hash of the uncompressed body, the same at every node and proxy.", schema: {type: string}}
     Replayed: {description: Present if the answer was saved by an earlier request., schema: {type: boolean}}
     GrantState: {description: "The current state, beside a replayed grant, confirm, extension or amendment.", schema: {$ref: "#/components/schemas/CurrentState"}}
+    GrantVersion: {description: "Beside a success or a 409 of a call on a grant. A replay has its original one.", schema: {$ref: "#/components/schemas/GrantVersion"}}
   responses:
     NotModified:
       description: The body would equal the one that If-None-Match names.
@@ -821,7 +822,7 @@ components:
       content: {application/json: {schema: {type: object}}}
     Grant:
       description: The id's outcome and state.
-      headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}, Escrowd-Grant-State: {$ref: "#/components/headers/GrantState"}}
+      headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}, Escrowd-Grant-State: {$ref: "#/components/headers/GrantState"}, Escrowd-Grant-Version: {$ref: "#/components/headers/GrantVersion"}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}
     Healthy:
       description: Yes.
@@ -834,7 +835,7 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Conflict:
       description: sold_out, cancelled, expired, released, confirmed, held, pool_exists, pool_deleted, pool_in_use, upgrade_incomplete or vouch_refused.
-      headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}, Escrowd-Grant-State: {$ref: "#/components/headers/GrantState"}}
+      headers: {Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}, Escrowd-Grant-State: {$ref: "#/components/headers/GrantState"}, Escrowd-Grant-Version: {$ref: "#/components/headers/GrantVersion"}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     SaleResult:
       description: Every site has applied the call.
@@ -881,6 +882,7 @@ components:
     TTL: {type: integer, nullable: true, format: int64, minimum: 1, maximum: 31536000000, description: Milliseconds until an unconfirmed hold expires.}
     State: {type: string, enum: [held, confirmed, released, expired, none]}
     CurrentState: {type: string, enum: [held, confirmed, released, expired, none, unknown], description: "It is unknown between a recovery and its settlement, when the grant may have ended."}
+    GrantVersion: {type: integer, format: int64, minimum: 0, description: "Rises with each change of a grant. It is 0 for a state that an earlier release has saved."}
     Reference: {type: string, nullable: true, maxLength: 255, description: "The caller's own text, up to 255 bytes without control characters. A repeat must have the same."}
     Channel: {type: string, nullable: true, minLength: 1, maxLength: 64, description: "A grant is decided only in a window of its channel, or in one without a channel."}
     Windows:
@@ -967,7 +969,7 @@ components:
       additionalProperties: false
       description: >-
         A cart or an amended grant has items instead of pool, quantity and remaining. In a pool's export it also has those, for
-        that pool and its descendants.
+        that pool and its descendants, and version.
       required: [id, outcome, state]
       properties:
         items:
@@ -989,6 +991,7 @@ components:
         expires_at: {type: string, format: date-time, description: Present in the states held and expired.}
         reference: {$ref: "#/components/schemas/Reference"}
         channel: {$ref: "#/components/schemas/Channel"}
+        version: {$ref: "#/components/schemas/GrantVersion"}
     Release:
       type: object
       additionalProperties: false
@@ -1025,6 +1028,7 @@ components:
         status: {type: integer}
         replayed: {type: boolean, description: Stands for the Idempotent-Replayed header.}
         grant_state: {$ref: "#/components/schemas/CurrentState"}
+        grant_version: {$ref: "#/components/schemas/GrantVersion"}
         body:
           oneOf:
             - {$ref: "#/components/schemas/Decision"}
@@ -1097,6 +1101,7 @@ components:
         pool: {type: string}
         quantity: {type: integer, format: int64, description: "The units that the change affects. Signed for an adjustment or an amendment, and the limit for a creation."}
         grant_id: {type: string, description: Absent for a change to a pool.}
+        version: {$ref: "#/components/schemas/GrantVersion"}
         id: {type: string, description: "The id of the release, extension, amendment, adjustment or call on a pool."}
         reference: {$ref: "#/components/schemas/Reference"}
         channel: {$ref: "#/components/schemas/Channel"}

@@ -59,12 +59,12 @@ func (call *itemCall) decodeSuccess(result *Result) error {
 	}
 	if call.operation == operationRelease {
 		result.Release = call.release
-		result.Release.Replayed = response.Replayed
+		result.Release.Version, result.Release.Replayed = response.GrantVersion, response.Replayed
 		return nil
 	}
 	grant := &result.Grant
 	*grant = call.grant
-	grant.Replayed, grant.CurrentState = response.Replayed, response.GrantState
+	grant.Version, grant.Replayed, grant.CurrentState = response.GrantVersion, response.Replayed, response.GrantState
 	if call.operation == operationGrant {
 		call.completeNewGrant(grant)
 	}

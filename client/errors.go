@@ -19,6 +19,8 @@ type Error struct {
 	Pool string `json:"pool,omitempty"`
 	// Replayed is set if an earlier request saved this response.
 	Replayed bool `json:"-"`
+	// GrantVersion is the Grant.Version that caused a refusal with Status 409, such as ErrExpired.
+	GrantVersion uint64 `json:"-"`
 	// document is the body of an HTTP response.
 	document string
 	// maskedRefusal is the response that maskRefusal has replaced with this error.

@@ -88,6 +88,8 @@ type Grant struct {
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	Reference string    `json:"reference,omitzero"`
 	Channel   string    `json:"channel,omitzero"`
+	// Version rises with each change of the grant. It is that of the described state, so a replay has its original one.
+	Version uint64 `json:"version"`
 	// Replayed is set if an earlier request saved this response. That may be an attempt of the same call.
 	Replayed bool `json:"replayed,omitzero"`
 	// CurrentState is set by Grant, Confirm, Extend and Amend. It differs from State if the grant has changed since the replayed call.
@@ -121,6 +123,8 @@ type ReleaseRequest struct {
 type Release struct {
 	Released  int64 `json:"released"`
 	Remaining int64 `json:"remaining"`
+	// Version is the Grant.Version after the release.
+	Version uint64 `json:"version"`
 	// Replayed is set if an earlier request saved this response.
 	Replayed bool `json:"replayed,omitzero"`
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -31,6 +32,9 @@ type Response struct {
 	Replayed bool
 	// GrantState is the current state, beside a replayed grant, confirm or extension.
 	GrantState State
+	// GrantVersion is the Grant.Version that the response describes, if HasGrantVersion is set.
+	GrantVersion    uint64
+	HasGrantVersion bool
 	// Body is a JSON document, exactly as the node sent it.
 	Body []byte
 }
@@ -197,7 +201,8 @@ func (client *Client) readGrantOverHTTP(ctx context.Context, read *itemCall, han
 	var body grantBody
 	result, err := client.executeCall(ctx, call{method: http.MethodGet, path: formatTarget("/v1/grants/", "grant_id", read.id, ""), output: &body})
 	if err == nil {
-		read.response = Response{Status: result.status, Body: body.Value}
+		version, versionErr := strconv.ParseUint(result.header.Get("Escrowd-Grant-Version"), 10, 64)
+		read.response = Response{Status: result.status, GrantVersion: version, HasGrantVersion: versionErr == nil, Body: body.Value}
 		return handleResponse()
 	}
 	if problem, isProblem := errors.AsType[*Error](err); isProblem && problem.document != "" {
@@ -247,7 +252,10 @@ func (call *itemCall) completeAttempt(result *result, now time.Duration) {
 	default:
 		call.shard.latency.recordResponse(call.ticket, now)
 	}
-	call.response, call.err = Response{result.Status, result.Replayed, State(result.GrantState), append(call.response.Body[:0], result.Body...)}, nil
+	call.response, call.err = Response{
+		Status: result.Status, Replayed: result.Replayed, GrantState: State(result.GrantState),
+		GrantVersion: result.GrantVersion, HasGrantVersion: result.HasGrantVersion, Body: append(call.response.Body[:0], result.Body...),
+	}, nil
 	if len(result.Body) == 0 {
 		call.copyFields(&result.Result)
 	}

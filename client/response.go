@@ -69,9 +69,9 @@ func checkResponse(response *http.Response, contentType string) error {
 // decodeProblem returns the error that an item's response with a failure status stands for.
 func decodeProblem(response Response) error {
 	if detail, isScanned := scanSoldOut(response.Body); isScanned {
-		return &Error{Status: response.Status, Code: ErrSoldOut.Code, Detail: detail, Replayed: response.Replayed}
+		return &Error{Status: response.Status, Code: ErrSoldOut.Code, Detail: detail, Replayed: response.Replayed, GrantVersion: response.GrantVersion}
 	}
-	problem := &Error{Replayed: response.Replayed}
+	problem := &Error{Replayed: response.Replayed, GrantVersion: response.GrantVersion}
 	if json.Unmarshal(response.Body, problem) != nil || problem.Code == "" {
 		return makeUnexpectedBodyError(response)
 	}

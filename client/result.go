@@ -19,15 +19,19 @@ type result struct {
 	isFailure, isUnreachable bool
 }
 
+const noGrantVersion = -1
+
 // resultLine is a result of a streamed POST /v1/batch.
 type resultLine struct {
-	Index      int64          `json:"index"`
-	IsSpread   bool           `json:"spread"`
-	Load       int64          `json:"load"`
-	Status     int            `json:"status"`
-	Replayed   bool           `json:"replayed"`
-	GrantState string         `json:"grant_state"`
-	Body       jsontext.Value `json:"body"`
+	Index      int64  `json:"index"`
+	IsSpread   bool   `json:"spread"`
+	Load       int64  `json:"load"`
+	Status     int    `json:"status"`
+	Replayed   bool   `json:"replayed"`
+	GrantState string `json:"grant_state"`
+	// GrantVersion keeps noGrantVersion if the member is absent.
+	GrantVersion int64          `json:"grant_version"`
+	Body         jsontext.Value `json:"body"`
 }
 
 func (target *result) decodeFrame(payload []byte) error {
@@ -38,7 +42,7 @@ func (target *result) decodeFrame(payload []byte) error {
 }
 
 func (target *result) decodeLine(line []byte) error {
-	decoded := resultLine{Body: target.Body[:0]}
+	decoded := resultLine{GrantVersion: noGrantVersion, Body: target.Body[:0]}
 	if !scanResult(line, &decoded) {
 		if err := json.Unmarshal(line, &decoded); err != nil {
 			return err
@@ -50,6 +54,7 @@ func (target *result) decodeLine(line []byte) error {
 	target.Result = callframe.Result{
 		Index: decoded.Index, Count: 1, Status: decoded.Status, IsSpread: decoded.IsSpread, Load: uint8(decoded.Load),
 		Replayed: decoded.Replayed, GrantState: decoded.GrantState, Body: decoded.Body,
+		GrantVersion: uint64(max(decoded.GrantVersion, 0)), HasGrantVersion: decoded.GrantVersion >= 0,
 	}
 	return target.classify()
 }

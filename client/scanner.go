@@ -85,10 +85,13 @@ func (scanner *scanner) finishObject() bool {
 // scanResult copies the body without validating it.
 func scanResult(line []byte, target *resultLine) (isScanned bool) {
 	scanner := scanner{unread: line}
-	scanned := resultLine{Index: scanner.readInteger(`{"index":`), Body: target.Body[:0]}
+	scanned := resultLine{Index: scanner.readInteger(`{"index":`), GrantVersion: target.GrantVersion, Body: target.Body[:0]}
 	scanned.IsSpread = scanner.skipOptional(`,"spread":true`)
 	scanned.Load = scanner.readOptionalInteger(`,"load":`)
 	scanned.Status = int(scanner.readInteger(`,"status":`))
+	if scanner.skipOptional(`,"grant_version":`) {
+		scanned.GrantVersion = scanner.readInteger("")
+	}
 	scanner.skipRequired(`,"body":`)
 	body, hasSuffix := bytes.CutSuffix(scanner.unread, []byte("}\n"))
 	if isScanned = hasSuffix && !scanner.isFailed; isScanned {

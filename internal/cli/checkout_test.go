@@ -54,7 +54,7 @@ func checkCartOverHTTP(t *testing.T, url string) {
 		{"POST /v1/grants", `{"id":"g","items":[{"pool":"c","quantity":1},{"pool":"a","quantity":1}]}`, 404, `"pool":"c"`, ""},
 		{"POST /v1/grants", `{"id":"g","ttl_ms":60000,"items":` + reordered + `}`, 201, `{"id":"g","items":` + items + `,"outcome":"granted","expires_at"`, ""},
 		{"POST /v1/grants", `{"id":"g","ttl_ms":60000,"items":` + reordered + `}`, 201, items, "held"},
-		{"POST /v1/batch", `{"requests":[{"op":"grant","id":"g","ttl_ms":60000,"items":` + items + `}]}`, 200, `"status":201,"replayed":true,"grant_state":"held","body":{"id":"g","items":` + items, ""},
+		{"POST /v1/batch", `{"requests":[{"op":"grant","id":"g","ttl_ms":60000,"items":` + items + `}]}`, 200, `"status":201,"replayed":true,"grant_state":"held","grant_version":1,"body":{"id":"g","items":` + items, ""},
 		{"POST /v1/grants", `{"id":"g","ttl_ms":60000,"items":[{"pool":"a","quantity":3}]}`, 422, "id_conflict", ""},
 		{"POST /v1/grants", `{"id":"g","ttl_ms":60000,"pool":"a","quantity":5}`, 422, "id_conflict", ""},
 		{"POST /v1/grants", `{"id":"late","items":` + items + `}`, 409, `"pool":"b"`, ""},

@@ -29,6 +29,6 @@ func TestSavedRefusalChangesOnlyAnUnusedID(t *testing.T) {
 
 		{"pool delete show --force", 0, ""},
 		{"grant create show 1 --id granted", exitNotFound, "pool_not_found"},
-		{"grant create later 3 --id granted", 0, "granted later 3"},
+		{"grant create later 3 --id granted", exitRefused, "id_conflict"},
 	})
 }

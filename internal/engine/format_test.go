@@ -101,7 +101,7 @@ func TestStoredDirectoriesOpen(t *testing.T) {
 	var expected []protocol.Response
 	for _, request := range listFixtureRequests() {
 		response := fresh.execute(request)
-		response.Replayed = true
+		response.Replayed, response.Grant.Version = true, 0 // No fixture has versions.
 		expected = append(expected, response)
 	}
 	for index, request := range listFixtureRequests() {

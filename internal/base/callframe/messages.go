@@ -53,6 +53,10 @@ type Result struct {
 	ExpiresAtMillis    int64
 	Items              []ResultItem
 	Reference, Channel string
+
+	// These accompany a Body too.
+	GrantVersion    uint64
+	HasGrantVersion bool
 }
 
 // ResultItem is a grant's part of one pool.

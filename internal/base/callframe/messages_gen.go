@@ -230,8 +230,8 @@ func (z CallItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendInt64(o, z.Index)
 	o = msgp.AppendInt64(o, z.Count)
 	o = msgp.AppendInt(o, z.Status)
@@ -258,6 +258,8 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Reference)
 	o = msgp.AppendString(o, z.Channel)
+	o = msgp.AppendUint64(o, z.GrantVersion)
+	o = msgp.AppendBool(o, z.HasGrantVersion)
 	return
 }
 
@@ -505,6 +507,22 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.GrantVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GrantVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasGrantVersion, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasGrantVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -523,7 +541,7 @@ func (z *Result) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += 1 + msgp.StringPrefixSize + len(z.Items[za0001].Pool) + msgp.Int64Size + msgp.Int64Size
 	}
-	s += msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel)
+	s += msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

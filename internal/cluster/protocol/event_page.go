@@ -35,6 +35,8 @@ type Event struct {
 	Parent string
 	// PoolSuffixLength counts the bytes of Pool that follow GetCommonPoolPrefix.
 	PoolSuffixLength int
+	// Version is the Grant.Version after the change.
+	Version uint64
 }
 
 // GetCommonPoolPrefix returns the longest prefix of Pool that every pool that the grant names has.

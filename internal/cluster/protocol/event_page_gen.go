@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint64(o, z.Position)
 	o = msgp.AppendUint8(o, uint8(z.Type))
 	o = msgp.AppendInt64(o, z.TimeMillis)
@@ -41,6 +41,7 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Parent)
 	o = msgp.AppendInt(o, z.PoolSuffixLength)
+	o = msgp.AppendUint64(o, z.Version)
 	return
 }
 
@@ -193,6 +194,14 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -207,7 +216,7 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Event) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + msgp.Uint8Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.StringPrefixSize + len(z.GrantID) + msgp.StringPrefixSize + len(z.ChangeID) + msgp.BoolSize + msgp.Uint32Size + msgp.StringPrefixSize + len(z.ItemPool) + msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel) + msgp.Int64Size + z.PreviousState.Msgsize() + z.Sale.Msgsize() + msgp.StringPrefixSize + len(z.Parent) + msgp.IntSize
+	s = 3 + msgp.Uint64Size + msgp.Uint8Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size + msgp.StringPrefixSize + len(z.GrantID) + msgp.StringPrefixSize + len(z.ChangeID) + msgp.BoolSize + msgp.Uint32Size + msgp.StringPrefixSize + len(z.ItemPool) + msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel) + msgp.Int64Size + z.PreviousState.Msgsize() + z.Sale.Msgsize() + msgp.StringPrefixSize + len(z.Parent) + msgp.IntSize + msgp.Uint64Size
 	return
 }
 

@@ -252,7 +252,7 @@ type Response struct {
 	Claim uint32
 	// Grant is set by get, confirm, extend and cancel. A grant sets only Outcome and ExpiresAtMillis, as first
 	// decided, and a release only Remaining. A granted choice also sets Pool and Quantity. If one of several pools
-	// has made a call fail, Pool names it.
+	// has made a call fail, Pool names it. Every success of a call on a grant sets Version, and so does a refusal for its state.
 	Grant Grant
 	// Released is the number of units that a release returned.
 	Released int64
@@ -311,6 +311,8 @@ type Grant struct {
 	Cart *Cart
 	// These are as in the Request.
 	Reference, Channel string
+	// Version is that of the state that the response describes. It is 0 for a state that an earlier release has saved.
+	Version uint64
 }
 
 // Report is one page of the response to OperationReadPools or OperationListGrants.

@@ -381,8 +381,8 @@ func (z Code) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Quantity)
@@ -401,6 +401,7 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Reference)
 	o = msgp.AppendString(o, z.Channel)
+	o = msgp.AppendUint64(o, z.Version)
 	return
 }
 
@@ -512,6 +513,14 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -532,7 +541,7 @@ func (z *Grant) Msgsize() (s int) {
 	} else {
 		s += z.Cart.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel)
+	s += msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel) + msgp.Uint64Size
 	return
 }
 

@@ -84,7 +84,7 @@ func (editor *grantEditor) applyAmendment(current *call, plan *ledger.Amendment)
 
 // refuseAmendment saves code, with the pool that is its reason or "".
 func (decider *decider) refuseAmendment(current *call, record *ledger.Record, code protocol.Code, pool string) {
-	response := protocol.Response{Code: code, Grant: protocol.Grant{Pool: pool, State: decider.ledger.GetStateBeforeRelease(record)}}
+	response := protocol.Response{Code: code, Grant: protocol.Grant{Pool: pool, State: decider.ledger.GetStateBeforeRelease(record), Version: record.Version}}
 	decider.ledger.PutAmendment(&current.request, record, code, response.Grant)
 	decider.calls.completeCall(current, &response)
 }

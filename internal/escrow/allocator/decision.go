@@ -211,7 +211,7 @@ func (decider *decider) saveSoldOut(current *call, shortPool string) {
 func (decider *decider) completeDecision(current *call, record *ledger.Record, isReplay bool) {
 	response := protocol.Response{
 		Code: getOutcomeCode(record.Outcome), Replayed: isReplay, Routing: decider.getRouting(current),
-		Grant: protocol.Grant{Pool: record.ShortPool, ExpiresAtMillis: record.ExpiresAtMillis, Outcome: record.Outcome},
+		Grant: protocol.Grant{Pool: record.ShortPool, ExpiresAtMillis: record.ExpiresAtMillis, Outcome: record.Outcome, Version: record.GetDecisionVersion()},
 	}
 	if record.IsChoice() && record.Outcome == protocol.OutcomeGranted {
 		response.Grant.Pool, response.Grant.Quantity = record.GetFirstItem().Pool, record.GetFirstItem().Quantity

@@ -233,7 +233,7 @@ func (releaser *releaser) saveRelease(current *call, units int64, record *ledger
 
 func (releaser *releaser) completeRelease(current *call, release ledger.ReleaseRecord, isReplay bool) {
 	releaser.calls.completeCall(current, &protocol.Response{
-		Code: protocol.CodeOK, Replayed: isReplay, Released: release.Released, Grant: protocol.Grant{Remaining: release.Remaining},
+		Code: protocol.CodeOK, Replayed: isReplay, Released: release.Released, Grant: protocol.Grant{Remaining: release.Remaining, Version: release.Version},
 	})
 }
 

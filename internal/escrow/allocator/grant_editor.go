@@ -146,7 +146,7 @@ func (editor *grantEditor) executeExtension(current *call, record *ledger.Record
 	default:
 		saved = editor.decideExtension(request, record)
 	}
-	response := protocol.Response{Code: saved.Code, Replayed: isReplay, Grant: protocol.Grant{State: saved.StateBeforeRelease}}
+	response := protocol.Response{Code: saved.Code, Replayed: isReplay, Grant: protocol.Grant{State: saved.StateBeforeRelease, Version: saved.Version}}
 	if saved.Code == protocol.CodeOK {
 		response.Grant = record.DescribeExtension(request.ID, &saved)
 	}
@@ -154,7 +154,9 @@ func (editor *grantEditor) executeExtension(current *call, record *ledger.Record
 }
 
 func (editor *grantEditor) decideExtension(request *protocol.Request, record *ledger.Record) ledger.ExtensionRecord {
-	extension := ledger.ExtensionRecord{TTLMillis: request.TTLMillis, Code: getHoldCode(record), StateBeforeRelease: editor.ledger.GetStateBeforeRelease(record)}
+	extension := ledger.ExtensionRecord{
+		TTLMillis: request.TTLMillis, Code: getHoldCode(record), StateBeforeRelease: editor.ledger.GetStateBeforeRelease(record), Version: record.Version,
+	}
 	if extension.Code == protocol.CodeOK {
 		if !failpoint.IsEnabled("extension_not_applied") {
 			expiresAtMillis := editor.now.WallMillis + 1 + request.TTLMillis // WallMillis is rounded down.
@@ -199,7 +201,7 @@ func (editor *grantEditor) executeCancel(current *call, record *ledger.Record) {
 	}
 	if current.request.IfHeld && record.State == protocol.StateConfirmed {
 		if !failpoint.IsEnabled("cancel_ignores_condition") {
-			editor.calls.completeWithCode(current, protocol.CodeConfirmed)
+			editor.calls.completeCall(current, &protocol.Response{Code: protocol.CodeConfirmed, Grant: protocol.Grant{Version: record.Version}})
 			return
 		}
 	}

@@ -39,7 +39,7 @@ func (calls *callTable) replayRefusal(current *call) bool {
 	}
 	if current.isIDClosed = isIDClosed; saved.Code != 0 {
 		failpoint.Count("late_duplicate_of_rejected_call")
-		calls.completeCall(current, &protocol.Response{Code: saved.Code, Replayed: true, Grant: protocol.Grant{Pool: saved.Pool}})
+		calls.completeCall(current, &protocol.Response{Code: saved.Code, Replayed: true, Grant: protocol.Grant{Pool: saved.Pool, Version: saved.Version}})
 	}
 	return saved.Code != 0
 }
@@ -51,7 +51,7 @@ func isRevocableByAmendment(code protocol.Code) bool {
 
 // saveRefusal keeps every later copy of a call from contradicting its refusal. Without the space for that, it replaces response.
 func (calls *callTable) saveRefusal(current *call, response *protocol.Response) {
-	result := ledger.Result{Code: response.Code, Pool: response.Grant.Pool}
+	result := ledger.Result{Code: response.Code, Pool: response.Grant.Pool, Version: response.Grant.Version}
 	switch {
 	case result.Code == protocol.CodePoolClosed || result.Code == protocol.CodeTooManySaleCalls:
 		calls.ledger.RaiseCallWatermark(current.caller)

@@ -24,7 +24,7 @@ func (record *Record) DescribeConfirm(id string) protocol.Grant {
 		remaining = append(remaining, item.ConfirmedUnits)
 	}
 	grant := record.describeUnits(id, remaining, record.getOrder().ConfirmedAddedUnits)
-	grant.State = protocol.StateConfirmed
+	grant.State, grant.Version = protocol.StateConfirmed, record.ConfirmedVersion
 	return grant
 }
 
@@ -39,7 +39,7 @@ func (record *Record) MakeExtension(ttlMillis int64) ExtensionRecord {
 // DescribeExtension returns the hold as a successful extension reported it.
 func (record *Record) DescribeExtension(id string, extension *ExtensionRecord) protocol.Grant {
 	grant := record.describeUnits(id, extension.Remaining, extension.AddedUnits)
-	grant.State, grant.ExpiresAtMillis = protocol.StateHeld, extension.ExpiresAtMillis
+	grant.State, grant.ExpiresAtMillis, grant.Version = protocol.StateHeld, extension.ExpiresAtMillis, extension.Version
 	return grant
 }
 
@@ -78,6 +78,7 @@ func (record *Record) listOwnRemaining() []int64 {
 func (record *Record) describeUnits(id string, remaining, addedUnits []int64) protocol.Grant {
 	grant := protocol.Grant{
 		ID: id, ExpiresAtMillis: record.GetExpiryMillis(), Outcome: record.Outcome, State: record.State, Reference: record.Reference, Channel: record.Channel,
+		Version: record.Version,
 	}
 	if !record.IsCart() || record.getOrder().IsSingle && len(addedUnits) == 0 {
 		first := record.GetFirstItem()

@@ -79,6 +79,7 @@ func decodeEventContent(event *protocol.Event, grant *Record, key []byte, header
 			event.PoolSuffixLength, _, err = msgp.ReadIntBytes(body)
 		}
 		grant.describeGrant(event)
+		event.Version = grant.Version
 	}
 	return err
 }

@@ -107,6 +107,9 @@ func TestEventsAreTheSameWhereverTheUpgradeHappens(t *testing.T) {
 			if event.Type == protocol.EventHeld || event.PreviousState == protocol.StateHeld && event.Type != protocol.EventConfirmed {
 				event.ExpiresAtMillis = 2
 			}
+			if store.hasHeaders {
+				event.Version = record.Version
+			}
 			if event.Type != protocol.EventNone {
 				mayLackState[len(expected)] = event.Type == protocol.EventReleased && !store.hasHeaders && record.TTLMillis > 0
 				expected = append(expected, event)
@@ -133,7 +136,7 @@ func TestPageCanEndInsideACart(t *testing.T) {
 		name := fmt.Sprint(index)
 		ledger.AddPool(name, 100).AdjustLimit(100)
 		cart.Items = append(cart.Items, Item{Pool: name, Quantity: index + 1})
-		expected = append(expected, protocol.Event{Type: protocol.EventGranted, GrantID: "id", Pool: name, Quantity: index + 1, PoolSuffixLength: len(name)})
+		expected = append(expected, protocol.Event{Type: protocol.EventGranted, GrantID: "id", Version: FirstVersion, Pool: name, Quantity: index + 1, PoolSuffixLength: len(name)})
 	}
 	ledger.GrantCart("id", &cart)
 	for limit := 1; limit <= protocol.MaxCartItems; limit++ {

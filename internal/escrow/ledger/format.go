@@ -63,7 +63,7 @@ const (
 	resultRecordPrefix     = "\x11" // + big-endian node and call id: the code and then the pool of an overwritten ResultRow
 	rangeRecordPrefix      = "\x12" // + big-endian node and index of a callRange that has such records: no value
 	confirmRecordPrefix    = "\x0c" // + grant id, once a confirm was refused: no value
-	refusalRecordPrefix    = "\x13" // + id: whether it is closed; + id + "\x00" + a request's other fields: its code and then its pool
+	refusalRecordPrefix    = "\x13" // + id: whether it is closed; + id + "\x00" + a request's other fields: its code, its pool, and any "\x00" + version
 	limitRecordPrefix      = "\x1a" // + pool name: LimitRecord
 	saleRecordPrefix       = "\x1b" // + pool name: a protocol.Sale with its calls in force, or with new superseded ones
 	startRecordPrefix      = "\x1c" // The recovery number of the incarnation that wrote the following records, and an optional protocol.KnownUntilLimit
@@ -295,6 +295,8 @@ type Record struct {
 	// Version is FirstVersion at the decision, and rises by 1 with each call or expiry that changes the grant. It is 0 if the
 	// record has not changed since an earlier release wrote it. ConfirmedVersion is its value after the first confirm.
 	Version, ConfirmedVersion uint64
+	// PredatesVersions is set if the decision had Version 0.
+	PredatesVersions bool
 	// Order follows the record's encoding unless it is nil, so that it adds nothing to a plain grant.
 	Order *Order `msg:"-"`
 }
@@ -377,7 +379,7 @@ type ExtensionRecord struct {
 	AddedUnits []int64
 	// StateBeforeRelease accompanies CodeReleased: see GetStateBeforeRelease.
 	StateBeforeRelease protocol.State
-	// Version is Record.Version after a successful extension.
+	// Version is Record.Version after the extension or its refusal.
 	Version uint64
 }
 

@@ -2292,8 +2292,8 @@ func (z *PoolRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.Quantity)
 	o = msgp.AppendInt64(o, z.Remaining)
@@ -2322,6 +2322,7 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Channel)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendUint64(o, z.ConfirmedVersion)
+	o = msgp.AppendBool(o, z.PredatesVersions)
 	return
 }
 
@@ -2527,6 +2528,14 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PredatesVersions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PredatesVersions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2545,7 +2554,7 @@ func (z *Record) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.ShortPool) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel) + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.StringPrefixSize + len(z.ShortPool) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Reference) + msgp.StringPrefixSize + len(z.Channel) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -19,6 +19,7 @@ func TestRecordsKeepTheirFieldsAndTime(t *testing.T) {
 		if expected.Pool == "" && !expected.IsCart() {
 			expected.Order = nil // An id without a pool has none.
 		}
+		expected.PredatesVersions = expected.PredatesVersions || expected.Version == 0
 		if order := expected.Order; order != nil {
 			order.Choices = append([]string(nil), order.Choices[:min(len(order.Choices), protocol.MaxChoices)]...)
 			order.ChoiceCount = len(order.Choices)

@@ -33,6 +33,7 @@ func (ledger *Ledger) FindOutcome(id string) (record Record, found, isReserved b
 
 func (record *Record) decode(header *recordHeader, body []byte) error {
 	body, err := record.UnmarshalMsg(body)
+	record.PredatesVersions = record.PredatesVersions || record.Version == 0 && !record.IsAdjustment
 	if !header.isPresent {
 		record.PredatesHeaders = true
 		return err

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -21,11 +22,23 @@ type Result struct {
 	Code protocol.Code
 	// Pool is the one that caused Code, if the response names it.
 	Pool string
+	// Version is that of a grant whose state caused Code, or 0.
+	Version uint64
 }
 
-func encodeResult(result Result) []byte { return append([]byte{byte(result.Code)}, result.Pool...) }
+func encodeResult(result Result) []byte {
+	value := append([]byte{byte(result.Code)}, result.Pool...)
+	if result.Version != 0 {
+		value = binary.AppendUvarint(append(value, 0), result.Version)
+	}
+	return value
+}
 
-func decodeResult(value []byte) Result { return Result{protocol.Code(value[0]), string(value[1:])} }
+func decodeResult(value []byte) Result {
+	pool, encodedVersion, _ := bytes.Cut(value[1:], []byte{0})
+	version, _ := binary.Uvarint(encodedVersion)
+	return Result{Code: protocol.Code(value[0]), Pool: string(pool), Version: version}
+}
 
 // resultTable is a ring of the latest results that no id records. Without it, a late copy of a call
 // that got "not found" could take effect once the pool or grant exists.
@@ -45,7 +58,7 @@ func (table *resultTable) addRow(row *ResultRow) (slot uint16) {
 	if evicted, found := table.keysBySlot[slot]; found {
 		delete(table.byKey, evicted)
 	}
-	table.byKey[key], table.keysBySlot[slot] = Result{protocol.Code(row.Code), row.Pool}, key
+	table.byKey[key], table.keysBySlot[slot] = Result{Code: protocol.Code(row.Code), Pool: row.Pool}, key
 	table.nextSequence = max(table.nextSequence, row.Sequence+1)
 	return slot
 }

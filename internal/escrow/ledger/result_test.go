@@ -9,7 +9,7 @@ import (
 func TestFloodOfResultsErasesNoEarlierResult(t *testing.T) {
 	store, early := newMemoryStore(), CallKey{Node: 1, CallID: 7}
 	ledger := loadLedger(t, store)
-	expected := Result{protocol.CodePoolNotFound, "show"}
+	expected := Result{Code: protocol.CodePoolNotFound, Pool: "show"}
 	ledger.SaveResult(early, expected)
 	for callID := range uint64(2 * maxSavedResults) {
 		ledger.SaveResult(CallKey{Node: 1, CallID: (callID + 1) << (callRangeShift - 4)}, Result{Code: protocol.CodeGrantNotFound})

@@ -15,3 +15,11 @@ func (record *Record) getVersionAfterReturn(eventType protocol.EventType) uint64
 	}
 	return record.getNextVersion()
 }
+
+// GetDecisionVersion returns the Version that the record had at its decision.
+func (record *Record) GetDecisionVersion() uint64 {
+	if record.PredatesVersions {
+		return 0
+	}
+	return min(record.Version, FirstVersion)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"slices"
 	"sync"
 	"time"
@@ -148,8 +149,8 @@ func (server *Server) appendResult(output []byte, request *protocol.Request, res
 		return server.appendInvalidResult(output, err)
 	}
 	server.metrics.countResponse(request.Operation, response)
-	output = appendResultHeader(output, getStatusCode(request, response), response.Replayed, getGrantState(request, response))
-	return append(appendResponse(output, request, response), '}')
+	header := makeResultHeader(request, response)
+	return append(appendResponse(appendResultHeader(output, &header), request, response), '}')
 }
 
 // appendRouting appends the members that follow the index of a result line, each with its comma.
@@ -164,13 +165,16 @@ func appendRouting(output []byte, routing protocol.Routing) []byte {
 }
 
 // appendResultHeader appends the members of a result object up to the value of its body.
-func appendResultHeader(output []byte, status int, isReplayed bool, grantState string) []byte {
-	output = appendInteger(output, `"status":`, int64(status))
-	if isReplayed {
+func appendResultHeader(output []byte, result *Result) []byte {
+	output = appendInteger(output, `"status":`, int64(result.Status))
+	if result.Replayed {
 		output = append(output, `,"replayed":true`...)
 	}
-	if grantState != "" {
-		output = appendString(append(output, `,"grant_state":`...), grantState)
+	if result.GrantState != "" {
+		output = appendString(append(output, `,"grant_state":`...), result.GrantState)
+	}
+	if result.HasGrantVersion {
+		output = strconv.AppendUint(append(output, `,"grant_version":`...), result.GrantVersion, 10)
 	}
 	return append(output, `,"body":`...)
 }
@@ -184,7 +188,7 @@ func (front *Frontend) appendInvalidResult(output []byte, err error) []byte {
 		front.shedCounts[shedRequestLimit].Add(1)
 	}
 	front.countRejection(problem)
-	return append(problem.appendDocument(appendResultHeader(output, problem.status, false, ""), err.Error()), '}')
+	return append(problem.appendDocument(appendResultHeader(output, &Result{Status: problem.status}), err.Error()), '}')
 }
 
 // StreamBatch writes one line per item in order of completion, so that a slow item delays no other.

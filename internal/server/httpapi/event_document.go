@@ -13,7 +13,7 @@ func convertEvent(eventID string, event *protocol.Event) api.Event {
 	converted := api.Event{
 		EventID: eventID, ChangeID: makeChangeID(event), Type: event.Type.String(), Time: time.UnixMilli(event.TimeMillis).UTC(),
 		Pool: event.Pool, Quantity: event.Quantity, GrantID: event.GrantID, ID: event.ChangeID, Reference: event.Reference, Channel: event.Channel, Parent: event.Parent,
-		ExpiresAt: convertOptionalTime(event.ExpiresAtMillis), OpensAt: convertOptionalTime(event.Sale.OpensAtMillis),
+		ExpiresAt: convertOptionalTime(event.ExpiresAtMillis), OpensAt: convertOptionalTime(event.Sale.OpensAtMillis), Version: event.Version,
 	}
 	if event.PreviousState != protocol.StateNone || event.Type == protocol.EventGranted || event.Type == protocol.EventHeld {
 		converted.PreviousState = stateNames[event.PreviousState]

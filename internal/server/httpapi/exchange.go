@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"sync"
 	"time"
 
@@ -26,8 +27,9 @@ const (
 	ContentTypeJSONLines = "application/x-ndjson"
 
 	// ReplayedHeader marks the response to a repeated call.
-	ReplayedHeader   = "Idempotent-Replayed"
-	grantStateHeader = "Escrowd-Grant-State"
+	ReplayedHeader     = "Idempotent-Replayed"
+	grantStateHeader   = "Escrowd-Grant-State"
+	grantVersionHeader = "Escrowd-Grant-Version"
 
 	maxUnsentBytes = 32 << 10
 )
@@ -159,16 +161,21 @@ func (exchange *Exchange) writeProblem(problem *Problem, detail string) {
 }
 
 func (exchange *Exchange) writeResponse(request *protocol.Request, response *protocol.Response) {
-	if response.Replayed {
-		exchange.setReplayHeaders(getGrantState(request, response))
-	}
-	exchange.writeOutput(getStatusCode(request, response), appendResponse(exchange.output[:0], request, response))
+	header := makeResultHeader(request, response)
+	exchange.setResultHeaders(&header)
+	exchange.writeOutput(header.Status, appendResponse(exchange.output[:0], request, response))
 }
 
-func (exchange *Exchange) setReplayHeaders(grantState string) {
-	exchange.http.Response.Header.Set(ReplayedHeader, "true")
-	if grantState != "" {
-		exchange.http.Response.Header.Set(grantStateHeader, grantState)
+func (exchange *Exchange) setResultHeaders(result *Result) {
+	header := &exchange.http.Response.Header
+	if result.Replayed {
+		header.Set(ReplayedHeader, "true")
+	}
+	if result.GrantState != "" {
+		header.Set(grantStateHeader, result.GrantState)
+	}
+	if result.HasGrantVersion {
+		header.Set(grantVersionHeader, strconv.FormatUint(result.GrantVersion, 10))
 	}
 }
 

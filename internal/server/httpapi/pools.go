@@ -79,7 +79,7 @@ func (server *Server) handleExport(exchange *Exchange) {
 		}
 		for index := range grants {
 			if (state == protocol.StateNone || grants[index].State == state) && isGrantInScope(token.Scope, &grants[index]) {
-				output = append(appendGrantStatus(output, grants[index].ID, &grants[index]), '\n')
+				output = appendExportLine(output, &grants[index])
 			}
 		}
 		if err != nil && !errors.Is(err, io.EOF) {

@@ -53,6 +53,17 @@ func getGrantState(request *protocol.Request, response *protocol.Response) strin
 	}
 }
 
+// hasGrantVersion reports whether a response describes the state of a grant, or is a refusal for that state.
+func hasGrantVersion(operation protocol.Operation, status int) bool {
+	switch operation {
+	case protocol.OperationGrant, protocol.OperationGetGrant, protocol.OperationConfirm, protocol.OperationExtend,
+		protocol.OperationAmend, protocol.OperationRelease, protocol.OperationCancel:
+		return status < http.StatusMultipleChoices || status == http.StatusConflict
+	default:
+		return false
+	}
+}
+
 // appendResponse appends the body of a response. It does not read Replayed, and it reads only request
 // fields that a replay must repeat, so a replay is byte-identical.
 func appendResponse(output []byte, request *protocol.Request, response *protocol.Response) []byte {
@@ -83,7 +94,7 @@ func appendResponse(output []byte, request *protocol.Request, response *protocol
 	case protocol.OperationDeletePool:
 		return output
 	default:
-		return appendGrantStatus(output, request.ID, &response.Grant)
+		output = appendGrantStatus(output, request.ID, &response.Grant)
 	}
 	return append(output, '}')
 }
@@ -103,6 +114,13 @@ func getVisibleExpiry(grant *protocol.Grant) int64 {
 	return 0
 }
 
+// appendExportLine puts the version into the body, which a response cannot: a replay of an earlier release's result must stay identical.
+func appendExportLine(output []byte, grant *protocol.Grant) []byte {
+	output = append(appendGrantStatus(output, grant.ID, grant), `,"version":`...)
+	return append(strconv.AppendUint(output, grant.Version, 10), "}\n"...)
+}
+
+// appendGrantStatus leaves the object open.
 func appendGrantStatus(output []byte, id string, grant *protocol.Grant) []byte {
 	hasOnePool := describesOnePool(grant)
 	if output = appendString(append(output, `{"id":`...), id); hasOnePool {
@@ -115,8 +133,7 @@ func appendGrantStatus(output []byte, id string, grant *protocol.Grant) []byte {
 	if grant.Cart != nil {
 		output = appendItems(output, grant.Cart.Items, true)
 	}
-	output = appendExpiry(output, getVisibleExpiry(grant))
-	return append(appendLabels(output, grant.Reference, grant.Channel), '}')
+	return appendLabels(appendExpiry(output, getVisibleExpiry(grant)), grant.Reference, grant.Channel)
 }
 
 // appendLabels omits the empty ones.

@@ -7,7 +7,19 @@ type Result struct {
 	Status     int
 	Replayed   bool
 	GrantState string
-	Body       []byte
+	// GrantVersion applies only with HasGrantVersion, since it can be 0.
+	GrantVersion    uint64
+	HasGrantVersion bool
+	Body            []byte
+}
+
+// makeResultHeader returns the Result of a response without its Body.
+func makeResultHeader(request *protocol.Request, response *protocol.Response) Result {
+	status := getStatusCode(request, response)
+	return Result{
+		Status: status, Replayed: response.Replayed, GrantState: getGrantState(request, response),
+		GrantVersion: response.Grant.Version, HasGrantVersion: hasGrantVersion(request.Operation, status),
+	}
 }
 
 // MakeRejectionResult returns the problem with code and reason, and counts an overload as a shed request.
@@ -35,9 +47,7 @@ func (problem *Problem) makeResult(detail string) Result {
 
 // WriteResult responds with result.
 func (exchange *Exchange) WriteResult(result Result) {
-	if result.Replayed {
-		exchange.setReplayHeaders(result.GrantState)
-	}
+	exchange.setResultHeaders(&result)
 	exchange.writeOutput(result.Status, append(exchange.output[:0], result.Body...))
 }
 
@@ -46,7 +56,7 @@ func (batch *Batch) AllocateResults() []Result {
 	results := make([]Result, len(batch.Requests))
 	batch.appendResult = func(output []byte, requestIndex int) []byte {
 		result := &results[requestIndex]
-		return append(append(appendResultHeader(output, result.Status, result.Replayed, result.GrantState), result.Body...), '}')
+		return append(append(appendResultHeader(output, result), result.Body...), '}')
 	}
 	return results
 }

@@ -44,6 +44,7 @@ func (encoder *frameEncoder) setResponse(server *Server, call *streamCall, reque
 	}
 	server.metrics.countResponse(request.Operation, response)
 	result.Status, result.Replayed, result.GrantState = getStatusCode(request, response), response.Replayed, getGrantState(request, response)
+	result.GrantVersion, result.HasGrantVersion = response.Grant.Version, hasGrantVersion(request.Operation, result.Status)
 	switch {
 	case response.Code != protocol.CodeOK || call.needsJSONBody:
 		result.Body = appendResponse(result.Body, request, response)

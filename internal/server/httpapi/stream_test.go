@@ -95,7 +95,11 @@ func TestStreamBodiesEqualHTTPBodies(t *testing.T) {
 		} {
 			expected := fixture.sendCall(test.call, test.body)
 			stream.sendLines("", test.line, " \r")
-			stream.assertNextLine(fmt.Sprintf(`{"index":%d,"status":%d,"body":%s}`, index, expected.status, expected.body))
+			version := expected.header.Get("Escrowd-Grant-Version")
+			if version != "" {
+				version = `"grant_version":` + version + ","
+			}
+			stream.assertNextLine(fmt.Sprintf(`{"index":%d,"status":%d,%s"body":%s}`, index, expected.status, version, expected.body))
 		}
 	}
 }

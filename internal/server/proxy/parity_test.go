@@ -39,6 +39,7 @@ func respondByHash(request protocol.Request) protocol.Response {
 		response.Code = code
 	}
 	response.Replayed, response.Released, response.GrantState = hash&1 == 0, int64(hash>>32), protocol.State(hash>>1&3)
+	response.Grant.Version = hash >> 3 & 3
 	return response
 }
 

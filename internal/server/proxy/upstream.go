@@ -221,7 +221,10 @@ func (upstream *upstream) sendItem(item streamItem, site string, limiter *siteLi
 	if response.Status == 0 {
 		return httpapi.Result{}, convertClientError(err)
 	}
-	return httpapi.Result{Status: response.Status, Replayed: response.Replayed, GrantState: string(response.GrantState), Body: response.Body}, nil
+	return httpapi.Result{
+		Status: response.Status, Replayed: response.Replayed, GrantState: string(response.GrantState),
+		GrantVersion: response.GrantVersion, HasGrantVersion: response.HasGrantVersion, Body: response.Body,
+	}, nil
 }
 
 // SendRequest returns a node's response of any status, or else an error. target is the path and query.

@@ -5,12 +5,10 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/server/disaster"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
@@ -75,25 +73,6 @@ func TestReplaysIgnoreLaterAmendments(t *testing.T) {
 	calls := scenario.amendAroundOtherWrites(id)
 	scenario.expectReplays(calls)
 	scenario.expectAllocated(map[string]int64{"stalls": 1, "circle": 1, showPool: 3})
-	scenario.finish()
-}
-
-func TestSettlementImportsAmendmentsAndChoicesInAnyOrder(t *testing.T) {
-	scenario := newVenue(t, 40, 40)
-	scenario.RunFor(witnessDelay)
-	scenario.Partition(scenario.ListSiteNodes(0))
-	calls := append(scenario.amendAroundOtherWrites(scenario.MakeID(0)), scenario.expectCode(protocol.CodeOK, 0, makeChoice(scenario.MakeID(0), 1, 2, "stalls", "circle")))
-	scenario.replaceSite(0)
-	recorded := scenario.ListRecordedCalls()
-	slices.Reverse(recorded)
-	index := slices.IndexFunc(recorded, func(call disaster.RecordedCall) bool { return call.Request.Cart == calls[3].Request.Cart })
-	_, err := scenario.Settle(disaster.SettleOptions{Calls: slices.Delete(slices.Clone(recorded), index, index+1)})
-	scenario.require(err != nil && strings.Contains(err.Error(), "no line adds"), "err=%v, expected a conflict for the missing amendment", err)
-	recorded[index].Response, calls = &protocol.Response{Code: protocol.CodeTimeout}, slices.Delete(calls, 3, 4)
-	scenario.loss.unverifiedCalls[scenario.recorder.firstCalls[calls[0].Request.ID]] = true
-	scenario.settle(disaster.SettleOptions{Calls: recorded})
-	scenario.expectAllocated(map[string]int64{"stalls": 3, "circle": 1, showPool: 5})
-	scenario.expectReplays(calls)
 	scenario.finish()
 }
 

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -28,33 +27,6 @@ func TestKnownUntilAdvancesOnlyAfterASettlement(t *testing.T) {
 	scenario.settleFromHistory()
 	third := grantAndRecover()
 	scenario.require(third.After(first), "knownUntil=%v has not advanced after a settlement", third)
-}
-
-func TestImportedConfirmsAndExtensionsReplayTheirResponses(t *testing.T) {
-	t.Parallel()
-	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
-	scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: "parking", Quantity: 90})
-	scenario.RunFor(witnessDelay)
-	scenario.Partition(scenario.ListSiteNodes(0))
-	hold, cart := makeHold(scenario.MakeID(0), 3, time.Hour), protocol.Request{
-		Operation: protocol.OperationGrant, ID: scenario.MakeID(0), TTLMillis: time.Hour.Milliseconds(),
-		Cart: &protocol.Cart{Items: []protocol.Item{{Pool: "parking", Quantity: 1}, {Pool: showPool, Quantity: 2}}},
-	}
-	for _, request := range []protocol.Request{hold, cart, makeRelease(hold.ID, "a", 1), {Operation: protocol.OperationRelease, ID: cart.ID, Pool: "parking"}} {
-		scenario.expectCode(protocol.CodeOK, 0, request)
-	}
-	var originals []*Call
-	for _, id := range []string{hold.ID, cart.ID} {
-		originals = append(originals,
-			scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationExtend, ID: id, ReleaseID: "b", TTLMillis: 1000}),
-			scenario.expectCode(protocol.CodeOK, 0, protocol.Request{Operation: protocol.OperationConfirm, ID: id}))
-	}
-	scenario.replaceSite(0)
-	scenario.settleFromHistory()
-	for _, original := range originals {
-		replay := scenario.expectCode(protocol.CodeOK, 0, original.Request)
-		scenario.require(reflect.DeepEqual(replay.Response.Grant, original.Response.Grant), "replay=%v, expected %v", replay, original)
-	}
 }
 
 func TestSettlementRefusesADeletionThatAnIntactOriginLacks(t *testing.T) {

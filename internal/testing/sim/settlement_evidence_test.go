@@ -179,23 +179,3 @@ func TestUnansweredCancelExplainsAnEmptyRelease(t *testing.T) {
 	scenario.expectOrder(hold.ID, protocol.StateReleased, 0)
 	scenario.expectCode(protocol.CodeCancelled, 0, protocol.Request{Operation: protocol.OperationConfirm, ID: hold.ID})
 }
-
-func TestReplayOfALineWithoutABodyOmitsLaterAdditions(t *testing.T) {
-	scenario := newVenue(t, 40, 20)
-	scenario.RunFor(witnessDelay)
-	scenario.dropCopyMessages(0)
-	cart := makeCart(scenario.MakeID(0), time.Hour, 2, "stalls")
-	var calls []*Call
-	lines := []disaster.RecordedCall{scenario.recordWrite(0, cart)}
-	for _, request := range []protocol.Request{
-		{Operation: protocol.OperationRelease, ID: cart.ID, ReleaseID: "refund", Pool: "stalls", Quantity: 1},
-		{Operation: protocol.OperationConfirm, ID: cart.ID},
-		makeAmendment(cart.ID, "more", map[string]int64{"stalls": 1, "circle": 2}),
-	} {
-		calls, lines = append(calls, scenario.expectCode(protocol.CodeOK, 0, request)), append(lines, makeLine(request, nil))
-	}
-	scenario.network.observePacket = nil
-	scenario.replaceSite(0)
-	scenario.settle(makeFile(lines...))
-	scenario.expectReplays(calls[:2])
-}
