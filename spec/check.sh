@@ -5,13 +5,20 @@
 #   bug_*     must violate an assertion
 #   reach_*   must reach the state that its assertion excludes
 # A comment after a variant names the macro that selects its bounds.
+# Bounds named LARGE_* take minutes and gigabytes each. A first argument of --large checks only those.
 set -euo pipefail
+
+export is_large=0 memory_limit_mb=2048 max_depth=2000000 hash_bits=22
+if [[ ${1:-} == --large ]]; then
+  is_large=1 memory_limit_mb=16384 max_depth=50000000 hash_bits=26
+  shift
+fi
 
 spec_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 
 # Prints "model bounds variant" for each variant of the model $1.
 list_variants() {
-  awk -v model="$1" '/^  (correct|bug_|reach_)[a-z_]*,?( +\/\*.*)?$/ {
+  awk -v model="$1" -v is_large="$is_large" '/^  (correct|bug_|reach_)[a-z_]*,?( +\/\*.*)?$/ && ($3 ~ /^LARGE_/) == is_large {
     sub(",", "", $1); print model, ($3 ? $3 : "DEFAULT"), $1
   }' "$spec_directory/$1.pml"
 }
@@ -22,7 +29,7 @@ build_verifier() {
   cd "$model.$bounds"
   spin -d "-D$bounds" "../$model.pml" >symbols
   spin -a "-D$bounds" "../$model.pml"
-  cc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=2048 '-DREAD_VARIANT=atoi(getenv("VARIANT_NUMBER"))' \
+  cc -O2 -w -DSAFETY -DNOREDUCE "-DMEMLIM=$memory_limit_mb" '-DREAD_VARIANT=atoi(getenv("VARIANT_NUMBER"))' \
     -o pan pan.c
 }
 
@@ -48,7 +55,7 @@ check_variant() {
   cd "$model.$bounds"
   variant_number=$(awk -v name="$variant" '$1 == "mtype" && $2 == name { print $3 }' symbols)
   # -E: a model ends when its bounds disable every step, which is not a deadlock.
-  VARIANT_NUMBER=${variant_number:?} ./pan -E -n -m2000000 -w22 >"$variant.log" 2>&1 || true
+  VARIANT_NUMBER=${variant_number:?} ./pan -E -n "-m$max_depth" "-w$hash_bits" >"$variant.log" 2>&1 || true
   result=$(classify_search "$variant.log")
   state_count=$(awk '/states, stored/ { print $1 }' "$variant.log")
   if [[ $result != "$expected" ]]; then
@@ -65,7 +72,7 @@ run_in_parallel() {
 }
 
 print_row() {
-  printf '%-10s %-43s %8s  %s\n' "$@"
+  printf '%-16s %-43s %9s  %s\n' "$@"
 }
 
 for program in spin cc; do
@@ -90,7 +97,7 @@ cut -d ' ' -f 1,2 variants | sort -u | run_in_parallel build_verifier
 
 # The exhaustive searches take longest, so they start first.
 exit_code=0
-{ grep ' correct' variants && grep -v ' correct' variants; } | run_in_parallel check_variant ||
+{ sed -n '/ correct/p' variants && sed '/ correct/d' variants; } | run_in_parallel check_variant ||
   exit_code=1
 
 print_row MODEL VARIANT STATES RESULT
