@@ -26,3 +26,5 @@ Knowing that the other node is old does not clear this one either, since nodes a
 **Seen in a sweep.** Seed 44003834 (`base`) of `TestSeeds` on `9da88f4b` was the one failure among 5,000. One node of a site started on an old disk, the other two lost power, and under a second later every node of both sites did.
 The other site's three shards then reported that too many witnesses have no record, and were still stopped after 60 s. A vouch resumed them. The simulator counted the lagging witness as outdated, but not the one with the old disk, so it expected progress.
 That is this stall by its trigger and its status. The oracle was not changed, and the seed still fails.
+
+[Retirement](witness-retirement.md) does not end this stall, since the witnesses respond. The seed passes on that code, but its pings change every seed's schedule, and the directed test still fails.

@@ -27,4 +27,4 @@ Directed tests that had a power loss beside a stopped witness now restart the pr
 **No record of a long absence can end that wait.** Suppose that the voters, or any other witnesses, record that a witness is dead. The volumes are saved. A cut begins, the witness returns on the shard's side of it and records a sale, and it stops again.
 The voters are rolled back. Every running node now sees what it would after a power loss at the start of the cut, so skipping the witness loses a sale that it has (`TestLongAbsentWitnessCanHoldTheOnlyRecord`, for a local and a remote one).
 [A fence](bug-reboot-beside-an-absent-voter.md) was tried for a voter, because the shard can refuse to commit with it. Withholding reports from a returned witness would only leave the same sale without any record.
-A drain is the operator's consent to that loss.
+A drain is the operator's consent to that loss. [Retirement](witness-retirement.md) later accepted it for a witness that has long been dead, and replaced that test.

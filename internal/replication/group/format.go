@@ -1,11 +1,16 @@
 // Package group defines the members of a shard's Raft group, the changes between its memberships, and positions in its log.
 package group
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
 
 //go:generate go tool msgp -file format.go -io=false -tests=false
 //msgp:vartuple Position Membership Run
 //msgp:replace MemberID with:uint64
+//msgp:replace topology.NodeID with:uint32
 //msgp:limit arrays:4096
 
 // Position identifies a log entry.
@@ -26,7 +31,12 @@ type Membership struct {
 	Runs RunTable
 	// Incarnation is set in a replica's newest membership, which empty replicas and tombstones pass on without any rows.
 	Incarnation uint64
+	// RetiredWitnesses are the nodes that a leader has found to be silent for long. No poll requires their response.
+	RetiredWitnesses NodeList
 }
+
+// NodeList is sorted.
+type NodeList []topology.NodeID
 
 // Run names the life of a member from one start without proof to the next. See shard/run.go.
 type Run struct {

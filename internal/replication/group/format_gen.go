@@ -3,6 +3,7 @@
 package group
 
 import (
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -14,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Membership) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, z.Version)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -42,6 +43,10 @@ func (z *Membership) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Incarnation)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RetiredWitnesses)))
+	for za0005 := range z.RetiredWitnesses {
+		o = msgp.AppendUint32(o, uint32(z.RetiredWitnesses[za0005]))
+	}
 	return
 }
 
@@ -216,6 +221,35 @@ func (z *Membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetiredWitnesses")
+			return
+		}
+		if zb0010 > z95d4eaf5limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.RetiredWitnesses) >= int(zb0010) {
+			z.RetiredWitnesses = (z.RetiredWitnesses)[:zb0010]
+		} else {
+			z.RetiredWitnesses = make(NodeList, zb0010)
+		}
+		for za0005 := range z.RetiredWitnesses {
+			{
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RetiredWitnesses", za0005)
+					return
+				}
+				z.RetiredWitnesses[za0005] = topology.NodeID(zb0011)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -234,7 +268,55 @@ func (z *Membership) Msgsize() (s int) {
 	for za0004 := range z.Runs {
 		s += z.Runs[za0004].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.RetiredWitnesses) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z NodeList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o = msgp.AppendUint32(o, uint32(z[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NodeList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0002 > z95d4eaf5limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(NodeList, zb0002)
+	}
+	for zb0001 := range *z {
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001)
+				return
+			}
+			(*z)[zb0001] = topology.NodeID(zb0003)
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z NodeList) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (len(z) * (msgp.Uint32Size))
 	return
 }
 

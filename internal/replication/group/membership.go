@@ -98,6 +98,8 @@ type Change struct {
 	EntersJoint bool
 	Steps       []Step
 	Runs        RunTable
+	// RetiredWitnesses replaces those of the membership.
+	RetiredWitnesses NodeList
 }
 
 func (m Membership) acceptsChange(change Change) bool {
@@ -113,6 +115,7 @@ func (m Membership) ApplyChange(change Change, at Position) Membership {
 		return m
 	}
 	next := Membership{Version: m.Version + 1, Position: at, Voters: slices.Clone(m.Voters), Learners: slices.Clone(m.Learners), Runs: change.Runs}
+	next.RetiredWitnesses = change.RetiredWitnesses
 	if change.EntersJoint {
 		next.Outgoing = m.Voters
 	}

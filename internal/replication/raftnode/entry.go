@@ -35,8 +35,12 @@ func (e *Entry) ApplyTo(current group.Membership) (next group.Membership, hasCha
 	}
 	decoded, err := e.decodeChange()
 	change := group.Change{EntersJoint: decoded.GetTransition() == raftpb.ConfChangeTransitionJointExplicit}
-	if err == nil && len(decoded.Context) > 0 {
-		_, err = change.Runs.UnmarshalMsg(decoded.Context)
+	context := decoded.Context // Earlier disk formats lack its last parts.
+	if err == nil && len(context) > 0 {
+		context, err = change.Runs.UnmarshalMsg(context)
+	}
+	if err == nil && len(context) > 0 {
+		_, err = change.RetiredWitnesses.UnmarshalMsg(context)
 	}
 	if err != nil || (!change.EntersJoint && decoded.GetTransition() != raftpb.ConfChangeTransitionAuto) {
 		return current, false
@@ -55,6 +59,7 @@ func (e *Entry) ApplyTo(current group.Membership) (next group.Membership, hasCha
 func convertChangeToLibrary(change group.Change) *raftpb.ConfChangeV2 {
 	converted := &raftpb.ConfChangeV2{}
 	converted.Context, _ = change.Runs.MarshalMsg(nil) // Cannot fail.
+	converted.Context, _ = change.RetiredWitnesses.MarshalMsg(converted.Context)
 	if change.EntersJoint {
 		converted.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}

@@ -128,14 +128,14 @@ func (s *State) hasWitnessQuorum() bool {
 		if !slices.ContainsFunc(witnesses.ListConfirming(), s.shouldHaveRecord) || failpoint.IsEnabled("empty_witness_counted") {
 			hasRecord = s.HasWitnessResponded
 		}
-		return !witnesses.HasReadQuorum(hasRecord, s.HasWitnessResponded) || s.mayHaveUnseenSuccessors(polled)
+		return !s.excludeRetired(witnesses).HasReadQuorum(hasRecord, s.HasWitnessResponded) || s.mayHaveUnseenSuccessors(polled)
 	})
 }
 
 // mayHaveUnseenSuccessors reports whether most of the voters are drained, and the nodes that would know of their
 // replacement are unresponsive. A site that is cut off tells only its local witnesses of one.
 func (s *State) mayHaveUnseenSuccessors(polled group.Membership) bool {
-	local := WitnessSet{Local: s.SelectIndependentWitnesses(polled.Voters).Local}
+	local := s.excludeRetired(WitnessSet{Local: s.SelectIndependentWitnesses(polled.Voters).Local})
 	return 2*group.CountMatches(group.ListNodes(polled.Voters), s.isDrained) > len(polled.Voters) &&
 		!local.HasReadQuorum(s.HasWitnessResponded, s.HasWitnessResponded) && !failpoint.IsEnabled("drained_voters_skip_local_witnesses")
 }

@@ -89,9 +89,10 @@ func (s *State) describeWitnessWait() string {
 	if missing := s.listMissingWitnesses(); len(missing) > 0 && !s.HasPolledQuorum(s.HasProof) {
 		return fmt.Sprintf("waiting for witnesses=%v to confirm that the voters' disks are current; start or reconnect them, and replace or drain those that are lost", s.listNames(missing))
 	}
-	unresponsive, confirming := s.ListUnresponsiveWitnesses(), s.SelectIndependentWitnesses(s.Newest.Voters).ListConfirming()
+	witnesses := s.excludeRetired(s.SelectIndependentWitnesses(s.Newest.Voters))
+	unresponsive, confirming := s.ListUnresponsiveWitnesses(), witnesses.ListConfirming()
 	if s.mayHaveUnseenSuccessors(s.Newest) {
-		confirming = s.SelectIndependentWitnesses(s.Newest.Voters).Local
+		confirming = witnesses.Local
 	}
 	if !s.hasWitnessQuorum() {
 		unresponsive = slices.DeleteFunc(unresponsive, func(id topology.NodeID) bool { return !slices.Contains(confirming, id) })

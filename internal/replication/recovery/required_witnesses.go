@@ -16,7 +16,7 @@ func (s *State) listMissingWitnesses() []topology.NodeID {
 	}
 	isSatisfied := func(id topology.NodeID) bool {
 		_, hasResponded := s.WitnessRecords[id]
-		return hasResponded || s.isDrained(id)
+		return hasResponded || s.isDrained(id) || s.isRetired(id)
 	}
 	missing := slices.DeleteFunc(slices.Concat(s.Witnesses.ExcludeVoters(s.ListPolledVoters()).ListAll(), s.Witnesses.Late), isSatisfied)
 	var remoteSubstitutes []topology.NodeID
@@ -26,7 +26,7 @@ func (s *State) listMissingWitnesses() []topology.NodeID {
 		case isSatisfied(id) || slices.Contains(s.Witnesses.Late, id):
 		case id.GetSiteIndex() != siteIndex:
 			remoteSubstitutes = append(remoteSubstitutes, id)
-		case id.GetIndex() >= s.Replica.GetCluster().Sites[siteIndex].GetInitialShardCount() && !failpoint.IsEnabled("unresponsive_spare_skipped"):
+		case s.isAdded(id) && !failpoint.IsEnabled("unresponsive_spare_skipped"):
 			missing = append(missing, id) // It is the first choice to replace a voter.
 		}
 	}
@@ -35,4 +35,16 @@ func (s *State) listMissingWitnesses() []topology.NodeID {
 		missing = append(missing, remoteSubstitutes...)
 	}
 	return missing
+}
+
+func (s *State) isAdded(id topology.NodeID) bool {
+	return id.GetIndex() >= s.Replica.GetCluster().Sites[id.GetSiteIndex()].GetInitialShardCount()
+}
+
+// listAwaitedNodes returns the sorted nodes, other than this one, for which a poll may wait unless they are retired.
+func (s *State) listAwaitedNodes() []topology.NodeID {
+	substitutes := slices.DeleteFunc(slices.Clone(s.Witnesses.Substitutes), func(id topology.NodeID) bool {
+		return id.GetSiteIndex() == s.Shard.GetSiteIndex() && !s.isAdded(id)
+	})
+	return slices.Sorted(slices.Values(slices.DeleteFunc(append(s.Witnesses.ListAll(), substitutes...), s.isDrained)))
 }

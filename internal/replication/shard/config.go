@@ -85,7 +85,8 @@ type Tuning struct {
 	ChunkBytes int
 	// RecordSegmentBytes is the size of one file of a record log. The default is 64 MiB.
 	RecordSegmentBytes int64
-	// ReplacementTimeout is the time without progress after which a member is replaced. The default is 15 s.
+	// ReplacementTimeout is the time without progress after which a member is replaced, and without a response after
+	// which a witness is retired. The default is 15 s.
 	ReplacementTimeout time.Duration
 }
 

@@ -134,7 +134,6 @@ func (m *ReplicaManager) routeEnvelope(from topology.NodeID, received *envelope)
 		m.receiveWitnessMessage(from, received.Shard, received.Witness)
 	case received.Bootstrap != nil:
 		m.receiveBootstrapMessage(from, received.Bootstrap)
-	case from.GetSiteIndex() != m.config.Node.GetSiteIndex():
 	case m.isDiskStalled():
 		// The node must look failed. Its responses would keep it a member, keep a leader that can commit nothing in its
 		// role, and make recovering voters wait for a log that it cannot supply.
@@ -142,7 +141,7 @@ func (m *ReplicaManager) routeEnvelope(from topology.NodeID, received *envelope)
 		m.sendEnvelope(from, &envelope{IsPong: true})
 	case received.IsPong:
 		m.pongTimes[from] = m.clock
-	case received.From.GetNode() == from && m.canHostMember(received.Shard, received.To):
+	case from.GetSiteIndex() == m.config.Node.GetSiteIndex() && received.From.GetNode() == from && m.canHostMember(received.Shard, received.To):
 		m.deliverEnvelope(received)
 	}
 }

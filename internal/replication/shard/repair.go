@@ -113,18 +113,34 @@ func makeStep(kind group.StepKind, member group.MemberID) group.Step {
 // proposeChange proposes the steps if their result is viable. A change of voters enters a joint membership, and
 // a change without steps leaves it.
 func (s *supervisor) proposeChange(steps ...group.Step) bool {
-	r := s.replica
-	current := r.state.membership
-	change := group.Change{Steps: steps}
-	if !failpoint.IsEnabled("membership_without_runs") {
-		change.Runs = r.recovery.Runs
-	}
+	current := s.replica.state.membership
+	change := group.Change{Steps: steps, RetiredWitnesses: current.RetiredWitnesses}
 	for _, step := range steps {
 		if step.Kind == group.MakeVoter || current.HasVoter(step.Member) {
 			change.EntersJoint = true
 		}
 	}
-	next := current.ApplyChange(change, group.Position{})
+	return s.proposeIfViable(change)
+}
+
+// updateRetiredWitnesses commits a retirement or a readmission as a membership with the same members.
+func (s *supervisor) updateRetiredWitnesses() {
+	r, m := s.replica, s.replica.manager
+	retired, pinged := s.monitor.Update(&r.recovery, m.pongTimes, m.config.Tuning.ReplacementTimeout)
+	for _, node := range pinged {
+		m.sendEnvelope(node, &envelope{IsPing: true})
+	}
+	if current := r.state.membership; !slices.Equal(retired, current.RetiredWitnesses) && !current.IsJoint() && !s.isBlockingProposals() && !m.isShuttingDown {
+		s.proposeIfViable(group.Change{Steps: []group.Step{makeStep(group.MakeVoter, r.id)}, RetiredWitnesses: retired})
+	}
+}
+
+func (s *supervisor) proposeIfViable(change group.Change) bool {
+	r := s.replica
+	if !failpoint.IsEnabled("membership_without_runs") {
+		change.Runs = r.recovery.Runs
+	}
+	next := r.state.membership.ApplyChange(change, group.Position{})
 	if !next.HasQuorum(s.isResponsive) || (next.IsJoint() && s.hasMajorityOnOneHost(next.Voters)) || r.raft.ProposeChange(change) != nil {
 		return false
 	}

@@ -234,7 +234,8 @@ func (r *replica) applyMembershipChange(logEntry raftnode.Entry) {
 		return // The WAL is being replayed.
 	}
 	r.logger.Info("membership changed", "version", next.Version, "voters", r.manager.listNames(group.ListNodes(next.Voters)),
-		"outgoing_voters", r.manager.listNames(group.ListNodes(next.Outgoing)), "learners", r.manager.listNames(group.ListNodes(next.Learners)))
+		"outgoing_voters", r.manager.listNames(group.ListNodes(next.Outgoing)), "learners", r.manager.listNames(group.ListNodes(next.Learners)),
+		"retired_witnesses", r.manager.listNames(next.RetiredWitnesses))
 	r.manager.counters.MembershipChanges++
 	r.writeLogRecord(nil) // Saves the commit index, so that a restart does not wait for a former voter.
 	if !next.HasVoter(r.id) && !failpoint.IsEnabled("demotion_not_announced") {

@@ -38,6 +38,8 @@ type ReplicaStatus struct {
 	HealthyVoterCount int
 	// OutgoingVoters are the previous Voters while the membership is joint.
 	OutgoingVoters []topology.NodeID
+	// RetiredWitnesses are those of the newest committed membership.
+	RetiredWitnesses []topology.NodeID
 	// PendingVoters are the voters after the log's last membership change, or nil if that is known to have committed.
 	PendingVoters []topology.NodeID
 	// Problem says why the replica cannot take the place of another voter, or is "".
@@ -93,21 +95,22 @@ func (m *ReplicaManager) GetStatus() (statuses []ReplicaStatus) {
 			continue
 		}
 		status := ReplicaStatus{
-			Shard:          r.shard,
-			Role:           r.describeRole(),
-			Term:           r.raft.GetTerm(),
-			Voters:         group.ListNodes(r.recovery.Newest.Voters),
-			Learners:       group.ListNodes(r.recovery.Newest.Learners),
-			OutgoingVoters: group.ListNodes(r.recovery.Newest.Outgoing),
-			Problem:        r.describeProblem(),
-			CanVouch:       r.checkVouch() == nil,
-			IsHalted:       r.recovery.NeedsAnotherDisk(),
-			IsStalled:      m.isDiskStalled() || r.isCommitStalled(),
-			IsProven:       r.recovery.IsProven,
-			LastTerm:       r.raft.GetLast().Term,
-			LastIndex:      r.raft.GetLast().Index,
-			CommitIndex:    r.raft.GetCommit(),
-			AppliedIndex:   r.state.applied.Index,
+			Shard:            r.shard,
+			Role:             r.describeRole(),
+			Term:             r.raft.GetTerm(),
+			Voters:           group.ListNodes(r.recovery.Newest.Voters),
+			Learners:         group.ListNodes(r.recovery.Newest.Learners),
+			OutgoingVoters:   group.ListNodes(r.recovery.Newest.Outgoing),
+			RetiredWitnesses: r.recovery.Newest.RetiredWitnesses,
+			Problem:          r.describeProblem(),
+			CanVouch:         r.checkVouch() == nil,
+			IsHalted:         r.recovery.NeedsAnotherDisk(),
+			IsStalled:        m.isDiskStalled() || r.isCommitStalled(),
+			IsProven:         r.recovery.IsProven,
+			LastTerm:         r.raft.GetLast().Term,
+			LastIndex:        r.raft.GetLast().Index,
+			CommitIndex:      r.raft.GetCommit(),
+			AppliedIndex:     r.state.applied.Index,
 		}
 		if pending := r.listPendingMemberships(); len(pending) > 0 && pending[len(pending)-1].Version > r.recovery.Newest.Version {
 			status.PendingVoters = group.ListNodes(pending[len(pending)-1].Voters)

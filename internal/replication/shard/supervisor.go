@@ -9,6 +9,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/replication/group"
 	"github.com/escrowd/escrowd/internal/replication/raftnode"
+	"github.com/escrowd/escrowd/internal/replication/recovery"
 )
 
 // responsiveTimeout is the time without a response after which a leader no longer counts on a follower.
@@ -45,6 +46,7 @@ type supervisor struct {
 	reportedVersion uint32
 
 	reporter reporter
+	monitor  recovery.WitnessMonitor
 	upload   *upload
 }
 
@@ -246,6 +248,7 @@ func (s *supervisor) handleTick() {
 	s.checkHandOver()
 	if r.leadership != nil {
 		s.reportToWitnesses()
+		s.updateRetiredWitnesses()
 	}
 	if r.leadership != nil && !s.isBlockingProposals() && r.manager.isReplicated() && !r.manager.isShuttingDown {
 		s.repairMembership()

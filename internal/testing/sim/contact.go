@@ -186,7 +186,7 @@ func (simulator *Simulator) updateContacts() {
 			})
 		}
 	}
-	for _, tracked := range simulator.contacts {
+	for _, tracked := range slices.Concat(simulator.contacts, simulator.absenceContacts) {
 		tracked.dropSeparatedPeers(func(process *process) bool { return process.wasFaultFree && !process.isStopped })
 	}
 }

@@ -106,4 +106,9 @@ func TestAddedSiteRevealsARestoreOfTheFirstSite(t *testing.T) {
 	scenario.startNodes(initialVoters)
 	scenario.WaitForCommits("the latest disks are back", 0)
 	scenario.requireNoLoss(0, grant)
+	scenario.Partition(initialVoters)
+	scenario.RunFor(retirementDelay)
+	scenario.rebootNodes(initialVoters)
+	scenario.WaitForCommits("the added site has long been cut off", 0)
+	scenario.requireNoLoss(0, grant)
 }

@@ -131,26 +131,6 @@ func (scenario *scenario) drainLocalWitnessesDuringOutage() {
 	scenario.startNodes(initialVoters)
 }
 
-// The running nodes see what they would after a power loss beside a witness that has long been dead, whatever they
-// have recorded of that. See journal/bug-restored-witnesses-outvote-an-intact-one.md.
-func TestLongAbsentWitnessCanHoldTheOnlyRecord(t *testing.T) {
-	t.Parallel()
-	for _, witness := range []topology.NodeID{3, topology.MakeNodeID(1, 2)} {
-		scenario := newRollbackScenario(t, 4, 3)
-		scenario.Kill(witness)
-		scenario.RunFor(time.Minute)
-		restoreOld, heal := scenario.BackUpDisks(initialVoters), scenario.Partition(append(slices.Clone(initialVoters), witness))
-		scenario.Start(witness)
-		grant := scenario.grantAtShard(0, 5)
-		scenario.RunFor(witnessDelay)
-		scenario.stopAndBackUp((*Simulator).Crash, append(slices.Clone(initialVoters), witness))
-		restoreOld()
-		heal()
-		scenario.startNodes(initialVoters)
-		scenario.requireWaitForNodes(grant, witness)
-	}
-}
-
 // Node 3 is paused during its drain and the sale, so its process has run throughout, as in the promise check's
 // random-single-site. See journal/bug-drained-local-records.md.
 func TestDrainedNodeThatNeverStoppedConfirmsNoRestoredVoters(t *testing.T) {

@@ -8,17 +8,14 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// expectRecoveryWithout cuts the power of site 0, starts all of its nodes but the last downCount, and drains those.
+// expectRecoveryWithout cuts the power of site 0, and starts all of its nodes but the last downCount.
 func (scenario *scenario) expectRecoveryWithout(downCount int) {
 	nodes := scenario.ListSiteNodes(0)
 	for _, id := range nodes {
 		scenario.Crash(id)
 	}
-	for _, id := range nodes[len(nodes)-downCount:] {
-		scenario.Drain(id)
-	}
 	scenario.startNodes(nodes[:len(nodes)-downCount])
-	scenario.WaitForCommits("every undrained node runs", scenario.listSiteShards(0)...)
+	scenario.WaitForCommits("the other nodes have long been dead", scenario.listSiteShards(0)...)
 }
 
 func TestSiteRecoversFromAPowerLossWithoutItsSpares(t *testing.T) {
@@ -31,6 +28,8 @@ func TestSiteRecoversFromAPowerLossWithoutItsSpares(t *testing.T) {
 				scenario.AddSpare(0)
 			}
 			scenario.RunFor(3 * time.Second)
+			scenario.stopAndBackUp((*Simulator).Crash, scenario.ListSiteNodes(0)[shardCounts[0]:])
+			scenario.RunFor(retirementDelay)
 			scenario.expectRecoveryWithout(spareCount)
 		})
 	}

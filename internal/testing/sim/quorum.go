@@ -91,10 +91,10 @@ func (simulator *Simulator) hasQuorum(id topology.ShardID) bool {
 }
 
 // canReachRequiredWitnesses reports whether the voter reaches the shard's witnesses, the undrained nodes that were added to
-// its site, and all but two of the nodes that a drain would make witnesses in other sites.
+// its site, and all but two of the nodes that a drain would make witnesses in other sites. It omits those that have long been dead.
 func (simulator *Simulator) canReachRequiredWitnesses(id topology.ShardID, voter topology.NodeID) bool {
 	const polledFounderCount, maxUnreachableSubstitutes = 8, 2
-	isUnreachable := func(node *node) bool { return !node.isReachableFrom(voter) }
+	isUnreachable := func(node *node) bool { return !node.isReachableFrom(voter) && !node.isLongDead(id) }
 	required, lastSiteIndex := simulator.listLocalWitnesses(id, nil), 0
 	for _, witness := range simulator.listRemoteWitnesses(id) {
 		required, lastSiteIndex = append(required, witness), witness.GetSiteIndex()
@@ -137,6 +137,9 @@ func (simulator *Simulator) canConfirmDisks(id topology.ShardID) bool {
 	sites := simulator.cluster.LimitToMapVersion(simulator.cluster.GetShardMapVersion(id)).Sites
 	return !slices.ContainsFunc(simulator.listVoterSets(id), func(voters []topology.NodeID) bool {
 		canConfirm := func(node *node) bool { return node.isReachableFrom(voters[0]) && node.canHaveCurrentRecord(id) }
+		if simulator.canConfirmBesideLongDeadWitnesses(id, voters, canConfirm) {
+			return false
+		}
 		others := slices.DeleteFunc(simulator.listUndrainedNodes(id.GetSiteIndex()), func(node topology.NodeID) bool { return slices.Contains(voters, node) })
 		drainedCount := simulator.countNodes(voters, func(node *node) bool { return simulator.cluster.GetNode(node.id).Drained })
 		witnesses := simulator.listLocalWitnesses(id, voters)

@@ -49,6 +49,8 @@ type siteCopy struct {
 	restoreSecondSite func()
 	// lastIndexes holds the end of each shard's longest log.
 	lastIndexes map[topology.ShardID]uint64
+	// retiredWitnesses holds those of each shard's committed membership.
+	retiredWitnesses []replicaKey
 }
 
 type disasterState struct {
@@ -58,6 +60,8 @@ type disasterState struct {
 	keptIndexes map[topology.ShardID]uint64
 	// watermarkBootCounts holds the boot in which a node's watermark had such a commit.
 	watermarkBootCounts map[replicaKey]int
+	// skippedWitnesses are retired on the restored disks, and may be unreachable during their poll.
+	skippedWitnesses []replicaKey
 	// hadOutdatedDisk means that a voter's disk was lagging, hung or lost before the disaster, or the only witness's was lost.
 	hadOutdatedDisk bool
 	applyRemedy     func()
@@ -166,6 +170,11 @@ func (run *sequenceRun) copySite(copyDisk func(topology.NodeID) (restore func())
 		}
 		copied.restores[node] = copyDisk(node)
 	})
+	for _, id := range run.listSiteShards(0) {
+		for _, node := range run.getGroup(id).status.RetiredWitnesses {
+			copied.retiredWitnesses = append(copied.retiredWitnesses, replicaKey{node, id})
+		}
+	}
 	if len(run.cluster.Sites) == 3 {
 		copied.restoreSecondSite = run.BackUpDisks(run.ListSiteNodes(1))
 	}
@@ -241,6 +250,9 @@ func (run *sequenceRun) replaceDisks(ids []topology.NodeID, stopNode func(topolo
 	}
 	if restored != nil {
 		run.disaster.keptIndexes = run.findKeptIndexes(ids, restored)
+		run.disaster.skippedWitnesses = slices.DeleteFunc(slices.Clone(restored.retiredWitnesses), func(witness replicaKey) bool {
+			return !run.hasShortSteps && (run.nodes[witness.node].isReachableFrom(0) || slices.Contains(ids, witness.node) && !run.network.hasFault(witness.node, 0))
+		})
 	}
 	for _, id := range ids {
 		run.recordWatermarks(run.nodes[id])

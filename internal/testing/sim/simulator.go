@@ -58,11 +58,13 @@ type Simulator struct {
 	committed committedState
 	groups    map[topology.ShardID]*raftGroup
 	contacts  []*contact
-	oversell  oversellChecker
-	feed      feedConsumer
-	loss      lossState
-	recorder  recorder
-	tracer    tracer
+	// absenceContacts end at other times than contacts.
+	absenceContacts []*contact
+	oversell        oversellChecker
+	feed            feedConsumer
+	loss            lossState
+	recorder        recorder
+	tracer          tracer
 
 	// progressFrom is the time from which every call must get a final response.
 	progressFrom time.Duration

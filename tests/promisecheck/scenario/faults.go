@@ -146,7 +146,7 @@ func startDeadVoterAfterCrash(run *run) {
 }
 
 // rebootSiteWithDeadRemoteNode checks that the site names its witness and decides nothing without it, that the other site sells
-// meanwhile, and that no operator is needed afterwards.
+// meanwhile, and that no operator is needed afterwards. The witness has just failed.
 func rebootSiteWithDeadRemoteNode(run *run) {
 	run.startLoad()
 	run.killNodes("iad-2")
@@ -162,4 +162,14 @@ func rebootSiteWithDeadRemoteNode(run *run) {
 	})
 	run.buyUnits("iad-0", probePool, 20, 1)
 	run.startNodes("iad-2")
+}
+
+// rebootSiteWithLongDeadRemoteNode leaves the witness down, so every promise must hold without it.
+func rebootSiteWithLongDeadRemoteNode(run *run) {
+	const retirementDelay = 17 * time.Second
+	run.startLoad()
+	run.killNodes("iad-2")
+	time.Sleep(retirementDelay)
+	run.powerOffNodes(initialVoters...)
+	run.startNodes(initialVoters...)
 }

@@ -73,6 +73,7 @@ var Catalog = []Scenario{
 	{Name: "partial-site-restart", sites: twoSites, script: restartSiteWithoutOneNode},
 	{Name: "dead-voter-returns", IsShort: true, sites: twoSites, script: startDeadVoterAfterCrash},
 	{Name: "site-reboot-with-dead-remote-node", sites: twoSites, script: rebootSiteWithDeadRemoteNode},
+	{Name: "site-reboot-with-long-dead-remote-node", sites: twoSites, script: rebootSiteWithLongDeadRemoteNode},
 	{Name: "site-vouch", IsShort: true, sites: twoSites, script: vouchForRebootedSite},
 	{Name: "upgrade-moved-replicas", IsUpgrade: true, sites: twoSitesSpares, script: upgradeWithMovedReplicas},
 	{Name: "upgrade-dead-voter", IsUpgrade: true, sites: twoSites, script: upgradeWithDeadVoter},

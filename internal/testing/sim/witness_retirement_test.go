@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/escrowd/escrowd/internal/cluster/topology"
+)
+
+// retirementDelay is the time from a node's failure within which every serving shard retires it.
+const retirementDelay = defaultReplacementTimeout + time.Second
+
+func (scenario *scenario) rebootNodes(nodes []topology.NodeID) {
+	scenario.stopAndBackUp((*Simulator).Crash, nodes)
+	scenario.startNodes(nodes)
+}
+
+func (scenario *scenario) requireRetiredWitnesses(expected ...topology.NodeID) {
+	scenario.t.Helper()
+	status, _ := scenario.nodes[scenario.GetLeader(0)].findReplica(0)
+	retired := status.RetiredWitnesses
+	scenario.require(slices.Equal(retired, expected), "retired=%v, expected %v", formatIDs(retired), formatIDs(expected))
+}
+
+func listNodeIDs(siteIndex int, indexes ...int) (nodes []topology.NodeID) {
+	for _, index := range indexes {
+		nodes = append(nodes, topology.MakeNodeID(siteIndex, index))
+	}
+	return nodes
+}
+
+func TestPowerLossDoesNotWaitForLongDeadNodes(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		config    Config
+		deadNodes []topology.NodeID
+	}{
+		"remote witness":          {Config{ShardCounts: []int{3, 3, 3}}, listNodeIDs(1, 1)},
+		"most remote witnesses":   {Config{ShardCounts: []int{3, 6}}, listNodeIDs(1, 0, 2)},
+		"the only other site":     {Config{ShardCounts: []int{4, 3}}, listNodeIDs(1, 0, 1, 2)},
+		"a site and a node":       {Config{ShardCounts: []int{3, 5, 3}}, append(listNodeIDs(1, 0, 1, 2, 3, 4), topology.MakeNodeID(2, 0))},
+		"three substitutes":       {Config{ShardCounts: []int{3, 9}}, listNodeIDs(1, 3, 5, 7)},
+		"the only local witness":  {Config{ShardCounts: []int{4}}, listNodeIDs(0, 3)},
+		"most local witnesses":    {Config{ShardCounts: []int{6}}, listNodeIDs(0, 3, 5)},
+		"replaced voter":          {Config{ShardCounts: []int{4, 3}}, listNodeIDs(0, 0)},
+		"witness of a sole voter": {Config{ShardCounts: []int{2, 2}, ReplicaCount: 1}, listNodeIDs(1, 0)},
+	} {
+		for stopName, stopNode := range map[string]func(*Simulator, topology.NodeID){"reboot": (*Simulator).Crash, "restart": (*Simulator).Kill} {
+			t.Run(name+"/"+stopName, func(t *testing.T) {
+				t.Parallel()
+				scenario := newScenario(t, test.config, 9000)
+				scenario.grantAndWaitForReports()
+				scenario.stopAndBackUp((*Simulator).Crash, test.deadNodes)
+				scenario.RunFor(retirementDelay + time.Second)
+				scenario.requireRetiredWitnesses(test.deadNodes...)
+				scenario.WaitUntil("the oracle permits no wait for the nodes", time.Minute, func() bool {
+					return scenario.countNodes(test.deadNodes, func(node *node) bool { return node.isLongDead(0) }) == len(test.deadNodes)
+				})
+				survivors := slices.DeleteFunc(scenario.ListSiteNodes(0), func(id topology.NodeID) bool { return slices.Contains(test.deadNodes, id) })
+				for range 2 { // The second leader must keep the retirements.
+					scenario.stopAndBackUp(stopNode, survivors)
+					scenario.startNodes(survivors)
+					scenario.require(scenario.hasQuorum(0), "hasQuorum=false, expected true")
+					scenario.WaitForCommits("the stopped nodes have long been dead", 0)
+				}
+			})
+		}
+	}
+}
+
+func TestRespondingNodesAreNeverRetired(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{4, 9}}, 9000)
+	scenario.grantAndWaitForReports()
+	appliedIndex := scenario.getGroup(0).status.AppliedIndex
+	scenario.RunFor(3 * retirementDelay)
+	scenario.require(scenario.getGroup(0).status.AppliedIndex == appliedIndex, "status=%+v, expected appliedIndex=%d", scenario.getGroup(0).status, appliedIndex)
+}
+
+// runWithRetiredWitness runs a test for a local and a remote witness, which it has stopped.
+func runWithRetiredWitness(t *testing.T, run func(scenario *scenario, witness topology.NodeID)) {
+	t.Parallel()
+	for _, witness := range []topology.NodeID{3, topology.MakeNodeID(1, 2)} {
+		t.Run(fmt.Sprint("witness=", formatID(witness)), func(t *testing.T) {
+			scenario := newRollbackScenario(t, 4, 3)
+			scenario.Kill(witness)
+			scenario.RunFor(time.Minute)
+			scenario.requireRetiredWitnesses(witness)
+			run(scenario, witness)
+		})
+	}
+}
+
+// sellBesideOnlyWitness returns a grant that no other witness has. It leaves the voters and witness stopped.
+func (scenario *scenario) sellBesideOnlyWitness(witness topology.NodeID) *Call {
+	nodes := append(slices.Clone(initialVoters), witness)
+	heal := scenario.Partition(nodes)
+	scenario.Start(witness)
+	grant := scenario.grantAtShard(0, 5)
+	scenario.RunFor(witnessDelay)
+	scenario.stopAndBackUp((*Simulator).Crash, nodes)
+	heal()
+	return grant
+}
+
+func TestReadmittedWitnessCanHoldTheOnlyRecord(t *testing.T) {
+	runWithRetiredWitness(t, func(scenario *scenario, witness topology.NodeID) {
+		scenario.Start(witness)
+		scenario.RunFor(3 * time.Second)
+		restoreOld, grant := scenario.BackUpDisks(initialVoters), scenario.sellBesideOnlyWitness(witness)
+		restoreOld()
+		scenario.startNodes(initialVoters)
+		scenario.requireWaitForNodes(grant, witness)
+	})
+}
+
+// The snapshots have the witness retired, but another one has its readmission on record.
+func TestDisksFromBeforeAWitnessedReadmissionHalt(t *testing.T) {
+	runWithRetiredWitness(t, func(scenario *scenario, witness topology.NodeID) {
+		restoreOld := scenario.BackUpDisks(initialVoters)
+		scenario.Start(witness)
+		scenario.RunFor(3 * time.Second)
+		grant := scenario.sellBesideOnlyWitness(witness)
+		restoreOld()
+		scenario.startNodes(initialVoters)
+		scenario.requireNoLoss(0, grant)
+		scenario.expectStoppedShard(0, "halted")
+	})
+}
+
+func TestRetiredWitnessThatRespondsHaltsRestoredVoters(t *testing.T) {
+	runWithRetiredWitness(t, func(scenario *scenario, witness topology.NodeID) {
+		restoreOld, grant := scenario.BackUpDisks(initialVoters), scenario.sellBesideOnlyWitness(witness)
+		restoreOld()
+		scenario.startNodes(append(slices.Clone(initialVoters), witness))
+		scenario.requireNoLoss(0, grant)
+		scenario.expectStoppedShard(0, "halted")
+	})
+}
+
+// The running nodes see what they would after a power loss beside a witness that has long been dead, so the voters resume.
+// See journal/witness-retirement.md.
+func TestAssumptionRetiredWitnessHoldsTheOnlyRecord(t *testing.T) {
+	expectScenarioFailure(t, lossSymptom, []int{3, 3}, func(scenario *scenario) {
+		witness := topology.MakeNodeID(1, 2)
+		scenario.Kill(witness)
+		scenario.RunFor(time.Minute)
+		restoreOld, grant := scenario.BackUpDisks(initialVoters), scenario.sellBesideOnlyWitness(witness)
+		restoreOld()
+		scenario.startNodes(initialVoters)
+		scenario.requireNoLoss(0, grant)
+	})
+}
+
+func TestShardThatSkippedARetiredWitnessHaltsAtItsReturn(t *testing.T) {
+	runWithRetiredWitness(t, func(scenario *scenario, witness topology.NodeID) {
+		restoreOld := scenario.BackUpDisks(initialVoters)
+		scenario.sellBesideOnlyWitness(witness)
+		restoreOld()
+		scenario.startNodes(initialVoters)
+		scenario.RunFor(3 * time.Second)
+		scenario.Start(witness)
+		scenario.RunFor(5 * time.Second)
+		scenario.expectStoppedShard(0, "halted")
+	})
+}
