@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -111,6 +112,10 @@ type itemCall struct {
 	// err is the first encoding error, and later the reason why an attempt has no response.
 	err  error
 	done chan struct{}
+	// group is set during the first attempt of a call in a Batch.
+	group            *callGroup
+	batchIndex       int
+	isDecidedInGroup atomic.Bool
 
 	// A success from a stream has grant or release, and no response.Body, unless needsJSONBody is set.
 	response Response
@@ -152,8 +157,16 @@ func (client *Client) executeItem(ctx context.Context, call *itemCall, handleRes
 	if err := client.routeCall(ctx, call); err != nil {
 		return err
 	}
+	return client.retryItem(ctx, call, false, handleResponse)
+}
+
+// retryItem is executeItem for a routed call. With hasAttempt, its first attempt has already ended.
+func (client *Client) retryItem(ctx context.Context, call *itemCall, hasAttempt bool, handleResponse func() error) error {
 	isAbandoned := false
 	err := client.retry(ctx, call.isRead, call.getRetryQueue(), func(attemptCount int) (sendCount int, err error) {
+		if hasAttempt && attemptCount == 0 {
+			return call.finishAttempt(handleResponse)
+		}
 		startedAt := readClock()
 		client.prepareAttempt(call, attemptCount, startedAt).addCall(call)
 		if isAbandoned = !client.contexts.waitForSignal(ctx, call.done, startedAt); isAbandoned {
@@ -240,7 +253,7 @@ func (call *itemCall) failAttempt(err error) {
 
 func (call *itemCall) endAttempt(err error) {
 	call.err = err
-	call.done <- struct{}{}
+	call.signalEnd()
 }
 
 // completeAttempt ends an attempt with a copy of its result.
@@ -259,7 +272,7 @@ func (call *itemCall) completeAttempt(result *result, now time.Duration) {
 	if len(result.Body) == 0 {
 		call.copyFields(&result.Result)
 	}
-	call.done <- struct{}{}
+	call.signalEnd()
 }
 
 var clockOrigin = time.Now()

@@ -109,13 +109,20 @@ func (link *link) endsAtNode(expected *nodeRoute) bool {
 
 func (link *link) suspectNode() { link.suspectedUntil.Store(int64(readClock() + suspicionPeriod)) }
 
-// addCall starts an attempt, which ends with exactly one send on call.done.
-func (link *link) addCall(call *itemCall) {
+// addCall starts an attempt, which ends with exactly one call.signalEnd.
+func (link *link) addCall(call *itemCall) { link.dispatchCalls(link.queueCall(call)) }
+
+// queueCall is the first half of addCall, and dispatchCalls the second, which several calls can share.
+func (link *link) queueCall(call *itemCall) (needsSignal bool) {
 	if link.queue.isFull(call) {
 		call.endAttempt(errQueueFull)
-		return
+		return false
 	}
-	if link.queue.pushCall(call) {
+	return link.queue.pushCall(call)
+}
+
+func (link *link) dispatchCalls(needsSignal bool) {
+	if needsSignal {
 		link.wakeup.Signal()
 	}
 	// The end of a stream clears hasStream before it empties the queue, so no call is left behind.

@@ -72,6 +72,14 @@ func (client *Client) retry(ctx context.Context, isRead bool, queue *retryQueue,
 	}
 }
 
+// checkEnded returns the error with which retry would end before its first attempt.
+func (client *Client) checkEnded(ctx context.Context) error {
+	if client.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	return ctx.Err()
+}
+
 // retryError formats its message only on demand, because an overloaded process ends most of its calls with one.
 type retryError struct{ contextErr, lastErr error }
 
