@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/hex"
-	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -137,7 +135,7 @@ func (escrowd *escrowdSystem) openSession(ctx context.Context) (decideFunc, erro
 	switch mode := escrowd.options.escrowdMode; mode {
 	case modeClient, modeHashed:
 		if escrowd.options.batchSize > 1 {
-			return nil, fmt.Errorf("batch=%d must be 1 with escrowd-mode=%s, which batches concurrent callers", escrowd.options.batchSize, mode)
+			return escrowd.openClientBatchSession(escrowd.clients[0]), nil
 		}
 		return escrowd.openClientSession(escrowd.clients[0]), nil
 	case modeHome:
@@ -153,33 +151,6 @@ func (escrowd *escrowdSystem) openSession(ctx context.Context) (decideFunc, erro
 	default:
 		return nil, fmt.Errorf("escrowd-mode=%q must be one of %v", mode, []string{modeClient, modeHashed, modeShard, modeHome, modeAny})
 	}
-}
-
-// openClientSession returns a function for one request per call that is safe for concurrent use.
-func (escrowd *escrowdSystem) openClientSession(siteClient *client.Client) decideFunc {
-	return func(ctx context.Context, requests []buyRequest, outcomes []bool) error {
-		purchase, pool := &requests[0], escrowd.poolNames[requests[0].poolIndex]
-		if escrowd.options.escrowdMode == modeHashed {
-			purchase.grantID = formatGrantID(siteClient, purchase.id)
-		} else if purchase.grantID == "" {
-			purchase.grantID = siteClient.NewIDForPool(pool)
-		}
-		request := client.GrantRequest{ID: purchase.grantID, Pool: pool, Quantity: purchase.quantity}
-		for {
-			_, err := siteClient.Grant(ctx, request)
-			if outcomes[0] = err == nil; err == nil || errors.Is(err, client.ErrSoldOut) {
-				return nil
-			}
-			// The client itself retries every other undecided response.
-			if !errors.Is(err, client.ErrRightsUnreachable) || sleepUntil(ctx, time.Now().Add(retryDelay)) != nil {
-				return err
-			}
-		}
-	}
-}
-
-func formatGrantID(siteClient *client.Client, id requestID) string {
-	return siteClient.MakeID(hex.EncodeToString(id[:]))
 }
 
 func (escrowd *escrowdSystem) readRemainingUnits(ctx context.Context) ([]int64, error) {

@@ -19,9 +19,11 @@ import (
 
 type batchItem struct {
 	Operation string `json:"op"`
-	ID        string `json:"id"`
-	Pool      string `json:"pool"`
-	Quantity  int64  `json:"quantity"`
+	ID        string `json:"id,omitzero"`
+	Pool      string `json:"pool,omitzero"`
+	Quantity  int64  `json:"quantity,omitzero"`
+	TTLMillis int64  `json:"ttl_ms,omitzero"`
+	GrantID   string `json:"grant_id,omitzero"`
 }
 
 type batchRequest struct {
@@ -42,13 +44,17 @@ func (escrowd *escrowdSystem) openNodeSession(nodeURL, idPrefix string) decideFu
 		input.Requests = input.Requests[:0]
 		for _, request := range requests {
 			id := idPrefix + hex.EncodeToString(request.id[:])
-			input.Requests = append(input.Requests, batchItem{"grant", id, escrowd.poolNames[request.poolIndex], request.quantity})
+			item := batchItem{Operation: "grant", ID: id, Pool: escrowd.poolNames[request.poolIndex], Quantity: request.quantity, TTLMillis: request.ttl.Milliseconds()}
+			if request.isConfirm {
+				item = batchItem{Operation: "confirm", GrantID: id}
+			}
+			input.Requests = append(input.Requests, item)
 		}
 		for {
 			if err := escrowd.exchangeJSON(ctx, http.MethodPost, nodeURL+"/v1/batch", &input, &output); err != nil {
 				return err
 			}
-			if isDecided, err := output.copyOutcomes(outcomes); isDecided || err != nil {
+			if areDecided, err := output.copyOutcomes(outcomes); areDecided || err != nil {
 				return err
 			}
 			if err := sleepUntil(ctx, time.Now().Add(retryDelay)); err != nil {
@@ -58,18 +64,18 @@ func (escrowd *escrowdSystem) openNodeSession(nodeURL, idPrefix string) decideFu
 	}
 }
 
-func (response *batchResponse) copyOutcomes(outcomes []bool) (isDecided bool, err error) {
+func (response *batchResponse) copyOutcomes(outcomes []bool) (areDecided bool, err error) {
 	if len(response.Results) != len(outcomes) {
 		return false, fmt.Errorf("the batch has result_count=%d: expected %d", len(response.Results), len(outcomes))
 	}
 	for index, result := range response.Results {
 		switch result.Status {
-		case http.StatusCreated, http.StatusConflict:
-			outcomes[index] = result.Status == http.StatusCreated
+		case http.StatusOK, http.StatusCreated, http.StatusConflict:
+			outcomes[index] = result.Status != http.StatusConflict
 		case http.StatusServiceUnavailable:
 			return false, nil
 		default:
-			return false, fmt.Errorf("batch item=%d has status=%d: expected 201, 409 or 503", index, result.Status)
+			return false, fmt.Errorf("batch item=%d has status=%d: expected 200, 201, 409 or 503", index, result.Status)
 		}
 	}
 	return true, nil

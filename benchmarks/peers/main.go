@@ -24,6 +24,8 @@ type options struct {
 	capacity, preloadCount            int64
 	hotShare                          float64
 	warmupDuration, windowDuration    time.Duration
+	holdTTL                           time.Duration
+	paidShare                         float64
 
 	workloadPath          string
 	cutStart, cutDuration time.Duration
@@ -88,13 +90,15 @@ func parseOptions(command string, arguments []string) *options {
 	flags.IntVar(&options.poolCount, "pools", 400, "throughput: number of pools")
 	flags.Int64Var(&options.capacity, "capacity", 60_000, "throughput: units per pool")
 	flags.Float64Var(&options.hotShare, "hot-share", 0.4, "throughput: fraction of the requests that go to pool 0")
+	flags.DurationVar(&options.holdTTL, "hold-ttl", 0, "throughput: make each purchase a hold of this many whole seconds, which should be below the warm-up; 0 for permanent grants")
+	flags.Float64Var(&options.paidShare, "paid-share", 0.57, "throughput: fraction of the holds that a second call confirms; the others expire")
 	flags.Int64Var(&options.preloadCount, "preload", 0, "throughput: outcomes to store first; for escrowd, also measures memory and a restart")
 	flags.DurationVar(&options.warmupDuration, "warmup", time.Second, "throughput: load before the window")
 	flags.DurationVar(&options.windowDuration, "duration", 5*time.Second, "throughput: measurement window")
 	flags.StringVar(&options.workloadPath, "workload", "", "regions: workload file with the sites, round trips, pools and arrivals")
 	flags.DurationVar(&options.cutStart, "cut-start", 12*time.Second, "regions: time at which site 0 is cut off from the others")
 	flags.DurationVar(&options.cutDuration, "cut-duration", 5*time.Second, "regions: duration of the cut")
-	flags.StringVar(&options.escrowdMode, "escrowd-mode", modeClient, "client (the Go client), hashed (the same with MakeID), shard (POST /v1/batch with ids of the node's shard), home (hashed ids, to each one's leader) or any (to any node)")
+	flags.StringVar(&options.escrowdMode, "escrowd-mode", modeClient, "client (the Go client, with its Batch if batch is above 1), hashed (the same with MakeID), shard (POST /v1/batch with ids of the node's shard), home (hashed ids, to each one's leader) or any (to any node)")
 	flags.IntVar(&options.valkeyIOThreadCount, "valkey-io-threads", 1, "io-threads of the Valkey primary")
 	flags.DurationVar(&options.valkeyAckInterval, "valkey-ack-interval", 0, "interval between extra requests for replica acknowledgements; 0 disables")
 	flags.IntVar(&options.tigerBeetleClientCount, "tigerbeetle-clients", 1, "client sessions shared by the callers; each coalesces concurrent calls")
@@ -113,8 +117,12 @@ func (options *options) validate() error {
 			options.callerCount, options.batchSize, options.poolCount, options.tigerBeetleClientCount)
 	case options.capacity < 1 || options.windowDuration <= 0:
 		return fmt.Errorf("capacity=%d and duration=%s must be positive", options.capacity, options.windowDuration)
-	case !(options.hotShare >= 0 && options.hotShare <= 1):
-		return fmt.Errorf("hot-share=%v must be from 0 to 1", options.hotShare)
+	case !(min(options.hotShare, options.paidShare) >= 0 && max(options.hotShare, options.paidShare) <= 1):
+		return fmt.Errorf("hot-share=%v and paid-share=%v must be from 0 to 1", options.hotShare, options.paidShare)
+	case options.holdTTL < 0 || options.holdTTL%time.Second != 0:
+		return fmt.Errorf("hold-ttl=%s must be 0 or a positive number of whole seconds", options.holdTTL)
+	case options.holdTTL > 0 && options.system != "escrowd" && options.system != "tigerbeetle":
+		return fmt.Errorf("system=%s has no holds, so hold-ttl=%s must be 0", options.system, options.holdTTL)
 	}
 	return nil
 }

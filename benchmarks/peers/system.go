@@ -15,11 +15,14 @@ type buyRequest struct {
 	id        requestID
 	poolIndex int
 	quantity  int64
+	// ttl makes the request a hold, unless it is 0. With isConfirm, the request confirms that hold.
+	ttl       time.Duration
+	isConfirm bool
 	// grantID is the id that escrowd's Go client made for the first attempt, or "".
 	grantID string
 }
 
-// decideFunc sets outcomes[i] if requests[i] was granted. The outcomes are durable when it returns nil.
+// decideFunc sets outcomes[i] if requests[i] was granted or confirmed. The outcomes are durable when it returns nil.
 type decideFunc func(ctx context.Context, requests []buyRequest, outcomes []bool) error
 
 // system is a running system whose pools have been created.

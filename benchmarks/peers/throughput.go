@@ -19,6 +19,7 @@ type caller struct {
 	decide  decideFunc
 	// The first and the last batch are replayed after the run.
 	firstBatch, lastBatch decidedBatch
+	confirms              decidedBatch
 	tally                 tally
 	storedCount           int64
 
@@ -50,6 +51,13 @@ func measureThroughput(ctx context.Context, options *options, processes *process
 	metrics, err := loop.measureWindow(ctx, options.warmupDuration, options.windowDuration)
 	if err != nil {
 		return nil, err
+	}
+	if options.holdTTL > 0 {
+		lag, err := loop.waitForExpiries(ctx, options.holdTTL)
+		if err != nil {
+			return nil, err
+		}
+		metrics = append(metrics, metric{Name: "expiry_lag_s", Value: lag.Seconds()})
 	}
 	if err := loop.checkResponses(ctx); err != nil {
 		return nil, err
@@ -184,6 +192,20 @@ func (loop *closedLoop) checkResponses(ctx context.Context) error {
 	if err := loop.checkReplays(ctx); err != nil {
 		return err
 	}
+	return loop.checkBalances(ctx)
+}
+
+// waitForExpiries returns how long after the last hold's deadline the balances were right. A long lag means that
+// the system has left the work of the expiries until after the window.
+func (loop *closedLoop) waitForExpiries(ctx context.Context, ttl time.Duration) (lag time.Duration, err error) {
+	deadline := time.Now().Add(ttl)
+	if err = sleepUntil(ctx, deadline); err == nil {
+		err = retryUntilSuccess(ctx, func() error { return loop.checkBalances(ctx) })
+	}
+	return time.Since(deadline), err
+}
+
+func (loop *closedLoop) checkBalances(ctx context.Context) error {
 	total := make(tally, len(loop.limits))
 	for _, caller := range loop.callers {
 		for index, pool := range caller.tally {
@@ -221,7 +243,7 @@ func (caller *caller) sendBatch(ctx context.Context) (startTime, endTime time.Ti
 	batch, options := caller.lastBatch, caller.options
 	startTime = time.Now()
 	for index := range batch.requests {
-		request := buyRequest{id: generateID(startTime), poolIndex: hotPoolIndex, quantity: 1 + rand.Int64N(maxQuantity)}
+		request := buyRequest{id: generateID(startTime), poolIndex: hotPoolIndex, quantity: 1 + rand.Int64N(maxQuantity), ttl: options.holdTTL}
 		if options.poolCount > 1 && rand.Float64() >= options.hotShare {
 			request.poolIndex = 1 + rand.IntN(options.poolCount-1)
 		}
@@ -231,12 +253,41 @@ func (caller *caller) sendBatch(ctx context.Context) (startTime, endTime time.Ti
 		return startTime, endTime, err
 	}
 	endTime = time.Now()
-	for index, request := range batch.requests {
-		caller.tally.addOutcome(request, batch.outcomes[index])
+	if options.holdTTL == 0 {
+		for index, request := range batch.requests {
+			caller.tally.addOutcome(request, batch.outcomes[index])
+		}
+	} else if err := caller.confirmPaidHolds(ctx); err != nil {
+		return startTime, endTime, err
 	}
 	if caller.storedCount == 0 {
 		caller.firstBatch = batch.clone()
 	}
 	caller.storedCount += int64(len(batch.requests))
 	return startTime, endTime, nil
+}
+
+// confirmPaidHolds counts only confirmed units, since all others return. So the truth of a refusal is not checked.
+func (caller *caller) confirmPaidHolds(ctx context.Context) error {
+	confirms := &caller.confirms
+	confirms.requests = confirms.requests[:0]
+	for index, request := range caller.lastBatch.requests {
+		if request.isConfirm = true; caller.lastBatch.outcomes[index] && rand.Float64() < caller.options.paidShare {
+			confirms.requests = append(confirms.requests, request)
+		}
+	}
+	if len(confirms.requests) == 0 {
+		return nil
+	}
+	confirms.outcomes = slices.Grow(confirms.outcomes[:0], len(confirms.requests))[:len(confirms.requests)]
+	if err := caller.decide(ctx, confirms.requests, confirms.outcomes); err != nil {
+		return err
+	}
+	for index, request := range confirms.requests {
+		if !confirms.outcomes[index] {
+			return fmt.Errorf("hold id=%x expired before its confirm; raise hold-ttl=%s", request.id, request.ttl)
+		}
+		caller.tally.addOutcome(request, true)
+	}
+	return nil
 }

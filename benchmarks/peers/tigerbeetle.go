@@ -18,6 +18,7 @@ import (
 	"runtime/cgo"
 	"slices"
 	"strings"
+	"time"
 	"unsafe"
 )
 
@@ -112,13 +113,14 @@ func (tigerBeetle *tigerBeetleSystem) openSession(context.Context) (decideFunc, 
 		for index, request := range requests {
 			slices.Reverse(request.id[:]) // Ids are little-endian here, and must stay ordered by time.
 			transfers[index] = buildTransfer(request.id, getPoolAccountID(request.poolIndex), encodeUint128(salesAccountID), request.quantity)
+			addHoldFields(&transfers[index], &request)
 		}
 		results, err := submitEvents[C.tb_create_transfer_result_t](ctx, client, C.TB_OPERATION_CREATE_TRANSFERS, transfers)
 		for index, result := range results {
 			switch result.status {
 			case C.TB_CREATE_TRANSFER_CREATED, C.TB_CREATE_TRANSFER_EXISTS:
 				outcomes[index] = true
-			case C.TB_CREATE_TRANSFER_EXCEEDS_CREDITS, C.TB_CREATE_TRANSFER_ID_ALREADY_FAILED:
+			case C.TB_CREATE_TRANSFER_EXCEEDS_CREDITS, C.TB_CREATE_TRANSFER_ID_ALREADY_FAILED, C.TB_CREATE_TRANSFER_PENDING_TRANSFER_EXPIRED:
 				outcomes[index] = false
 			default:
 				return fmt.Errorf("transfer id=%x has the unexpected status=%d", requests[index].id, result.status)
@@ -136,9 +138,20 @@ func (tigerBeetle *tigerBeetleSystem) readRemainingUnits(ctx context.Context) (r
 	accounts, err := submitEvents[C.tb_account_t](ctx, tigerBeetle.clients[0], C.TB_OPERATION_LOOKUP_ACCOUNTS, accountIDs)
 	for _, account := range accounts {
 		credits, debits := binary.LittleEndian.Uint64(account.credits_posted[:]), binary.LittleEndian.Uint64(account.debits_posted[:])
-		remainingUnits = append(remainingUnits, int64(credits-debits))
+		remainingUnits = append(remainingUnits, int64(credits-debits-binary.LittleEndian.Uint64(account.debits_pending[:])))
 	}
 	return remainingUnits, err
+}
+
+// addHoldFields makes a hold a pending transfer, and its confirm a transfer with an adjacent id that posts it.
+func addHoldFields(transfer *C.tb_transfer_t, request *buyRequest) {
+	switch {
+	case request.isConfirm:
+		transfer.flags, transfer.pending_id = C.TB_TRANSFER_POST_PENDING_TRANSFER, transfer.id
+		transfer.id[0] ^= 1
+	case request.ttl > 0:
+		transfer.flags, transfer.timeout = C.TB_TRANSFER_PENDING, C.uint32_t(request.ttl/time.Second)
+	}
 }
 
 func getPoolAccountID(poolIndex int) [16]byte {
