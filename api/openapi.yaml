@@ -1060,6 +1060,7 @@ components:
           allOf: [{$ref: "#/components/schemas/Units"}]
           description: The last known limit if complete is false.
         parent: {$ref: "#/components/schemas/Parent"}
+        closed_ancestor: {type: string, description: "The nearest closed ancestor, if only that makes open false."}
         allocated: {$ref: "#/components/schemas/Units"}
         quarantined:
           allOf: [{$ref: "#/components/schemas/Units"}]
@@ -1081,7 +1082,7 @@ components:
           type: object
           description: The positive weights of the latest placement call. Absent while the free units follow demand.
           additionalProperties: {type: integer, minimum: 1, maximum: 1000000}
-        open: {type: boolean}
+        open: {type: boolean, description: False while the pool or an ancestor is closed for requests without a channel.}
         opens_at: {type: string, format: date-time, description: Absent once a call has opened or closed the pool.}
         windows: {$ref: "#/components/schemas/Windows"}
         complete: {type: boolean, description: "False if some shards' figures are missing or old, and between a recovery and its settlement."}

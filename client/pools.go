@@ -43,7 +43,10 @@ type Pool struct {
 	UnverifiedExcess int64 `json:"unverified_excess,omitzero"`
 	// Quarantined is the units that retired shards may have sold, until the settlement of a recovery.
 	Quarantined int64 `json:"quarantined,omitzero"`
-	Open        bool  `json:"open"`
+	// Open is false while the pool or one of its ancestors is closed.
+	Open bool `json:"open"`
+	// ClosedAncestor is the nearest closed ancestor of a pool that is open itself.
+	ClosedAncestor string `json:"closed_ancestor,omitzero"`
 	// OpensAt is zero if the pool has none, or if a call has opened or closed it.
 	OpensAt time.Time `json:"opens_at,omitzero"`
 	// Windows are those of the Schedule in force. Open applies to requests without a channel.

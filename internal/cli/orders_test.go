@@ -29,6 +29,10 @@ func TestOrders(t *testing.T) {
 			{"grant amend order --add a=b=3 --remove front=2", 0, "order a=b 3 granted confirmed 3 - order front 3 granted confirmed 1"},
 			{"grant amend order --add front", exitFailure, "must be POOL=QUANTITY"},
 			{"grant amend order --remove front=1 --if-state held", exitRefused, "confirmed"},
+			{"pool close hall", 0, ""},
+			{"pool open front --id again", 0, "again front true false"},
+			{"pool open front --id again", 0, "again front true true"},
+			{"pool get front --json", 0, `"open":false,"closed_ancestor":"hall"`},
 			{"pool export hall", 0, "order hall 6 granted confirmed 4"},
 			{"pool delete hall --force", exitRefused, "pool_in_use in pool=a=b"},
 		})

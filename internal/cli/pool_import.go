@@ -184,11 +184,11 @@ func (importer *poolImport) selectNewRows(ctx context.Context, remote *remote, r
 			newRows = append(newRows, row)
 		case pool.Parent != row.Parent:
 			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolExists, fmt.Sprintf("has parent=%q, which cannot change to %q", pool.Parent, row.Parent)))
-		case row.OpensAt.IsZero() && !pool.OpensAt.IsZero() && !pool.Open:
+		case row.OpensAt.IsZero() && !pool.OpensAt.IsZero() && !isOpenItself(pool):
 			// A repeated creation compares opens_at only if it has one.
 			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolExists,
 				"opens at "+formatOpeningTime(pool.OpensAt)+", but its opens_at is empty: restore the time, or run `escrowd pool open` first"))
-		case row.OpensAt.IsZero() && len(pool.Windows) > 0 && !pool.Open:
+		case row.OpensAt.IsZero() && len(pool.Windows) > 0 && !isOpenItself(pool):
 			conflicts = append(conflicts, makeRowConflict(row, client.ErrPoolExists,
 				fmt.Sprintf("is closed by the schedule %q, but its windows are empty: write them, or run `escrowd pool open` first", poolcsv.FormatWindows(pool.Windows))))
 		case row.Windows != nil && isClosedByCall(pool) && !importer.overridesSchedules:

@@ -13,7 +13,7 @@ import (
 const overrideAdvice = "remove the row, or pass --override-schedules"
 
 func isClosedByCall(pool client.Pool) bool {
-	return !pool.Open && pool.OpensAt.IsZero() && len(pool.Windows) == 0
+	return !isOpenItself(pool) && pool.OpensAt.IsZero() && len(pool.Windows) == 0
 }
 
 // planSchedules derives each id from the windows, so that an unchanged row is a replay, which undoes no later call.

@@ -31,7 +31,7 @@ func addSaleCommand(group *cobra.Command, flags *remoteFlags, isOpen bool, use, 
 				return fmt.Errorf("--id=%s repeats an earlier call, and the current state of pool=%s is unknown: %w", id, pool, err)
 			}
 		}
-		if status.Open != isOpen || len(status.Windows) > 0 {
+		if isOpenItself(status) != isOpen || len(status.Windows) > 0 {
 			remote.command.PrintErrf("--id=%s repeats an earlier call, which a later one has superseded; use a new id to %s the pool\n", id, remote.command.Name())
 		}
 		document := struct {
@@ -39,10 +39,13 @@ func addSaleCommand(group *cobra.Command, flags *remoteFlags, isOpen bool, use, 
 			Pool     string `json:"pool"`
 			Open     bool   `json:"open"`
 			Replayed bool   `json:"replayed"`
-		}{id, pool, status.Open, replayed}
-		return remote.printResult(document, (&table{header: "ID\tPOOL\tOPEN\tREPLAYED"}).addRow(id, pool, status.Open, replayed))
+		}{id, pool, isOpenItself(status), replayed}
+		return remote.printResult(document, (&table{header: "ID\tPOOL\tOPEN\tREPLAYED"}).addRow(id, pool, isOpenItself(status), replayed))
 	}).Flags().StringVar(&id, "id", "", "request id (default: a new one)")
 }
+
+// isOpenItself ignores the pool's ancestors.
+func isOpenItself(pool client.Pool) bool { return pool.Open || pool.ClosedAncestor != "" }
 
 func formatOpeningTime(opensAt time.Time) string {
 	if opensAt.IsZero() {

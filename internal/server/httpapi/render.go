@@ -175,6 +175,9 @@ func appendPoolStatus(output []byte, pool *poolview.PoolStatus) []byte {
 	output = appendInteger(output, `,"held":`, pool.Held)
 	output = appendInteger(output, `,"available":`, pool.Available)
 	output = appendOpeningTime(strconv.AppendBool(append(output, `,"open":`...), !pool.IsClosed), pool.OpensAtMillis)
+	if pool.ClosedAncestor != "" {
+		output = appendString(append(output, `,"closed_ancestor":`...), pool.ClosedAncestor)
+	}
 	if windows := pool.Sale.GetWindows(); len(windows) > 0 {
 		output = appendWindows(output, windows)
 	}

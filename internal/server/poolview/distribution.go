@@ -12,6 +12,8 @@ type Distribution struct {
 	Sites []SiteShare
 	// AwaitsSettlement is set while a recovered shard may lack writes of any pool. Complete is then false.
 	AwaitsSettlement bool
+	// hasUnconfirmedOpening is that of saleReader.
+	hasUnconfirmedOpening bool
 }
 
 // SiteShare holds one site's rights. Unless Complete is set, Free is old or omits some shards.

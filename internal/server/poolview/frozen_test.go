@@ -15,7 +15,7 @@ func TestFiguresBeforeASettlementAreIncomplete(t *testing.T) {
 		{protocol.PoolCounters{Limit: 10, Allocated: 18, Quarantined: -8}, false},
 		{protocol.PoolCounters{Limit: 10, Allocated: 4, Quarantined: 6, HasFrozenShard: true}, true},
 	} {
-		if status := makePoolStatus(test.totals, 0, true, 0, 0); status.Complete {
+		if status := makePoolStatus(test.totals, 0, true, 0); status.Complete {
 			t.Errorf("totals=%+v: status=%+v is complete", test.totals, status)
 		}
 		sum := poolSum{isMapCurrent: true}

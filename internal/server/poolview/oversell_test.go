@@ -44,7 +44,7 @@ func TestStatusAccountsForEveryReportedUnit(t *testing.T) {
 			Limit: random.Int64N(10), Allocated: random.Int64N(20) - 3, Free: random.Int64N(12), KnownLimit: protocol.KnownLimit{Limit: random.Int64N(10)},
 			HasRecentCredit: random.IntN(2) == 0, HadDetachedHandoff: random.IntN(4) == 0,
 		}
-		status := makePoolStatus(sum, sum.Free, random.IntN(2) == 0, time.Duration(random.IntN(5))*time.Second, 0)
+		status := makePoolStatus(sum, sum.Free, random.IntN(2) == 0, time.Duration(random.IntN(5))*time.Second)
 		if status.UnverifiedExcess < 0 || status.Allocated+status.UnverifiedExcess != max(sum.Allocated, 0) {
 			t.Fatalf("sum=%+v: got status=%+v", sum, status)
 		}

@@ -23,8 +23,10 @@ type PoolStatus struct {
 	Available int64
 	// Complete is false if some shards' figures are missing or more than one second old, or may lack a completed release.
 	Complete bool
-	// IsClosed follows the latest call that a responding shard has, or else this node's clock.
+	// IsClosed follows the latest call that a responding shard has: see saleReader. It includes the ancestors.
 	IsClosed bool
+	// ClosedAncestor is the nearest closed ancestor of a pool that is open itself, or "".
+	ClosedAncestor string
 	// OpensAtMillis is 0 once a call has opened or closed the pool.
 	OpensAtMillis int64
 	Sale          protocol.SaleStatus
@@ -55,7 +57,9 @@ func (table *Table) GetPool(pool string, notBefore time.Time) (distribution Dist
 	table.markAsUsed()
 	table.mutex.RLock()
 	defer table.mutex.RUnlock()
-	code = table.makeRowReader(notBefore).readRow(table.findFigures(pool), &distribution)
+	reader := table.makeRowReader(notBefore)
+	code = reader.readRow(table.findFigures(pool), &distribution)
+	distribution.hasUnconfirmedOpening = reader.sales.hasUnconfirmedOpening
 	return distribution, code
 }
 
@@ -72,14 +76,16 @@ type rowReader struct {
 	table          *Table
 	notBefore, now time.Time
 	isComplete     bool
+	sales          saleReader
 }
 
 func (table *Table) makeRowReader(notBefore time.Time) rowReader {
-	return rowReader{table, notBefore, time.Now(), !table.completeAt.Before(notBefore)}
+	now := time.Now()
+	return rowReader{table, notBefore, now, !table.completeAt.Before(notBefore), saleReader{table: table, readAtMillis: table.getLatestReadMillis(), nowMillis: now.UnixMilli()}}
 }
 
 // readRow returns the code of Table.GetPool. With CodeOK it fills distribution, and reuses the memory of its Sites.
-func (reader rowReader) readRow(figures *protocol.PoolFigures, distribution *Distribution) protocol.Code {
+func (reader *rowReader) readRow(figures *protocol.PoolFigures, distribution *Distribution) protocol.Code {
 	if _, isDeleted := reader.table.deletedPools.Load(figures.Pool); isDeleted || figures.HasFlag(protocol.PoolIsDeleted) {
 		return protocol.CodePoolNotFound
 	}
@@ -106,7 +112,8 @@ func (reader rowReader) readRow(figures *protocol.PoolFigures, distribution *Dis
 		}
 		distribution.Sites = append(distribution.Sites, share)
 	}
-	distribution.PoolStatus = makePoolStatus(sum, currentFree, reader.isComplete && hasOrigin, reader.now.Sub(reader.notBefore), reader.now.UnixMilli())
+	distribution.PoolStatus = makePoolStatus(sum, currentFree, reader.isComplete && hasOrigin, reader.now.Sub(reader.notBefore))
+	reader.sales.setClosure(&distribution.PoolStatus)
 	distribution.AwaitsSettlement = covered.hasFrozenShard
 	distribution.limitSharesToAvailable()
 	return protocol.CodeOK
@@ -116,7 +123,7 @@ func (reader rowReader) readRow(figures *protocol.PoolFigures, distribution *Dis
 // that order: a shard's allocated count can be negative, and a unit that is released at one shard and granted at another
 // between their reads is counted twice. That takes a credit during readDuration, which spans all the reads.
 // currentFree is the part of sum.Free that is not stale.
-func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool, readDuration time.Duration, nowMillis int64) PoolStatus {
+func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool, readDuration time.Duration) PoolStatus {
 	quarantined := getQuarantined(&sum, complete)
 	complete = complete && !sum.HadDetachedHandoff && quarantined == 0 && !sum.HasFrozenShard
 	limit, allocated := max(getLimit(&sum, complete), 0), max(sum.Allocated, 0)
@@ -132,6 +139,6 @@ func makePoolStatus(sum protocol.PoolCounters, currentFree int64, complete bool,
 	return PoolStatus{
 		Name: sum.Pool, Parent: sum.Parent, Limit: limit, Allocated: allocated, Held: min(sum.Held, allocated), Available: available, Complete: complete,
 		Quarantined: max(quarantined, 0), UnverifiedExcess: max(sum.Allocated-allocated, 0), AttemptRate: float64(sum.AttemptRate),
-		IsClosed: !sum.Sale.IsOpen("", nowMillis), Sale: sum.Sale, OpensAtMillis: sum.Sale.OpensAtMillis,
+		Sale: sum.Sale, OpensAtMillis: sum.Sale.OpensAtMillis,
 	}
 }

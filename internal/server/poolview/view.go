@@ -102,6 +102,10 @@ func (view *View) GetDistribution(pool string) (Distribution, protocol.Code) {
 		view.table.waitForReading(notBefore, calledAt.Add(statusTimeout))
 	}
 	distribution, code := view.table.GetPool(pool, notBefore)
+	if distribution.hasUnconfirmedOpening {
+		view.table.waitForAnyReading(calledAt)
+		distribution, code = view.table.GetPool(pool, notBefore)
+	}
 	if distribution.Complete || code == protocol.CodePoolNotFound {
 		return distribution, code
 	}
@@ -137,7 +141,9 @@ func (view *View) findUnknownPool(pool string, calledAt time.Time) (Distribution
 	if origin.Pool == "" {
 		return Distribution{}, protocol.CodeHomeUnreachable
 	}
-	return Distribution{PoolStatus: makePoolStatus(origin, origin.Free, false, 0, time.Now().UnixMilli())}, protocol.CodeOK
+	status := makePoolStatus(origin, origin.Free, false, 0)
+	view.table.setClosure(&status, calledAt)
+	return Distribution{PoolStatus: status}, protocol.CodeOK
 }
 
 // WaitForList waits, within a timeout, until the table is current enough for a list that starts now. It returns the
