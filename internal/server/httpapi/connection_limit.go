@@ -43,7 +43,7 @@ func (listener countingListener) Accept() (net.Conn, error) {
 // limitConnections rejects the first request of a connection beyond the limit, whatever its route.
 func (front *Frontend) limitConnections(handleRequest fasthttp.RequestHandler) fasthttp.RequestHandler {
 	return func(request *fasthttp.RequestCtx) {
-		if request.ConnRequestNum() > 1 || int(front.socketCount.Load()) <= front.connectionLimit {
+		if !isInitialRequest(request, 1) || int(front.socketCount.Load()) <= front.connectionLimit {
 			handleRequest(request)
 			return
 		}

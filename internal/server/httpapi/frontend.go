@@ -73,7 +73,7 @@ func NewFrontend(handleRequest fasthttp.RequestHandler, countRejection func(*Pro
 		Logger:         redactingLogger{logger},
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
-		IdleTimeout:    idleTimeout,
+		IdleTimeout:    suspendDelay,
 		ReadBufferSize: maxHeaderSize + intermediaryHeaderSize,
 		// The handler reads bodies itself, after it has checked the token and reserved the memory.
 		StreamRequestBody:            true,

@@ -76,10 +76,10 @@ func newConnectionPacer() *connectionPacer {
 // each just in time to cancel it, which closes the connection, so it would never catch up. Failing its
 // dials for a moment empties the head of that queue.
 func (pacer *connectionPacer) observeResponse(request *fasthttp.RequestCtx, duration time.Duration) {
-	if request.ConnRequestNum() > initialRequestCount || duration >= promptResponseTime {
+	if !isInitialRequest(request, initialRequestCount) || duration >= promptResponseTime {
 		return
 	}
-	if conn, isTLS := request.Conn().(*tls.Conn); isTLS && conn.NetConn().(clientSocket).HasPeerClosed() {
+	if conn, isTLS := unwrapConn(request.Conn()).(*tls.Conn); isTLS && conn.NetConn().(clientSocket).HasPeerClosed() {
 		pacer.recordStaleRequest(getRemoteAddress(conn))
 	}
 }

@@ -73,6 +73,7 @@ func supportHTTP10(handleRequest fasthttp.RequestHandler) fasthttp.RequestHandle
 }
 
 func getSocket(conn net.Conn) *rawio.Conn {
+	conn = unwrapConn(conn)
 	if secured, isTLS := conn.(*tls.Conn); isTLS {
 		conn = secured.NetConn()
 	}

@@ -77,7 +77,10 @@ func (front *Frontend) serveListener(listener net.Listener, socket *backlogMonit
 	// fasthttp forgets a shutdown that precedes its Serve.
 	defer context.AfterFunc(front.lifetime, func() { _ = listener.Close() })()
 	result := make(chan error)
-	go func() { result <- front.http.Serve(listener) }()
+	resumer := newResumeListener(front.lifetime, listener.Addr(), idleTimeout-suspendDelay)
+	defer resumer.endLifetime()
+	go func() { _ = front.http.Serve(resumer) }() // It ends only when resumer is closed.
+	go func() { result <- front.http.Serve(clientListener{listener, resumer}) }()
 	var loggedCounts [shedReasonCount]uint64
 	for ticks := time.Tick(sheddingLogInterval); ; {
 		select {

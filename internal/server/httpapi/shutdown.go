@@ -13,6 +13,9 @@ import (
 const firstRequestTimeout = 50 * time.Millisecond
 
 func (front *Frontend) trackConnection(conn net.Conn, state fasthttp.ConnState) {
+	if state == fasthttp.StateIdle || state == fasthttp.StateActive { // In the later states, another goroutine may read.
+		conn.(*clientConn).isIdle = state == fasthttp.StateIdle
+	}
 	switch state {
 	case fasthttp.StateNew:
 		front.unusedConnections.Store(conn, nil)

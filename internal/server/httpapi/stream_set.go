@@ -55,7 +55,7 @@ func (server *Server) handleStream(exchange *Exchange) {
 		return
 	}
 	authorization := bytes.Clone(exchange.http.Request.Header.Peek("Authorization"))
-	socket, newConn := exchange.http.Conn(), linestream.NewConn
+	socket, newConn := unwrapConn(exchange.http.Conn()), linestream.NewConn
 	if negotiated.Protocol == callframe.Subprotocol {
 		newConn = linestream.NewFrameConn
 	}
