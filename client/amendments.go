@@ -17,5 +17,5 @@ type AmendRequest struct {
 // Amend returns the grant as the amendment left it. After ErrSoldOut, which names a pool, or ErrReleaseExceedsGrant, the
 // grant is unchanged.
 func (client *Client) Amend(ctx context.Context, request AmendRequest) (Grant, error) {
-	return client.executeGrantCall(ctx, encodeAmendment(&request))
+	return client.executeGrantCall(ctx, takeItemCall().encodeAmendment(&request))
 }

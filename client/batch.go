@@ -12,13 +12,27 @@ import (
 // stay independent: each goes to its own home, is retried by itself and has its own result, and they have no order.
 // A Batch is not safe for concurrent use.
 type Batch struct {
-	client  *Client
-	calls   []*itemCall
-	results []Result
-	// links have got calls in the current Send.
+	client *Client
+	// blocks hold callCount calls. Adjacent calls spare the link's goroutines most cache misses.
+	blocks    []*callBlock
+	callCount int
+	results   []Result
+	// started are the calls of the current round, and links those that have got one of them.
+	started []*itemCall
 	links   []*link
-	retries sync.WaitGroup
 	group   *callGroup
+	retries sync.WaitGroup
+}
+
+const (
+	blockCallCount = 64
+	// maxRoundCallCount keeps a large batch from filling the queue of a link.
+	maxRoundCallCount = maxQueuedCalls / 4
+)
+
+type callBlock struct {
+	calls [blockCallCount]itemCall
+	items [blockCallCount][typicalItemSize]byte
 }
 
 // callGroup replaces itemCall.done for the first attempts of a Batch.
@@ -33,67 +47,80 @@ type callGroup struct {
 func (client *Client) NewBatch() *Batch { return &Batch{client: client} }
 
 // AddGrant adds a call of Client.Grant.
-func (batch *Batch) AddGrant(request GrantRequest) { batch.addCall(encodeGrant(&request)) }
+func (batch *Batch) AddGrant(request GrantRequest) { batch.addCall().encodeGrant(&request) }
 
 // AddConfirm adds a call of Client.ConfirmWithDurability.
 func (batch *Batch) AddConfirm(id string, durability Durability) {
-	batch.addCall(encodeConfirm(id, durability))
+	batch.addCall().encodeConfirm(id, durability)
 }
 
 // AddExtension adds a call of Client.Extend.
-func (batch *Batch) AddExtension(request ExtendRequest) { batch.addCall(encodeExtension(&request)) }
+func (batch *Batch) AddExtension(request ExtendRequest) { batch.addCall().encodeExtension(&request) }
 
 // AddAmendment adds a call of Client.Amend.
-func (batch *Batch) AddAmendment(request AmendRequest) { batch.addCall(encodeAmendment(&request)) }
+func (batch *Batch) AddAmendment(request AmendRequest) { batch.addCall().encodeAmendment(&request) }
 
 // AddRelease adds a call of Client.Release.
-func (batch *Batch) AddRelease(request ReleaseRequest) { batch.addCall(encodeRelease(&request)) }
+func (batch *Batch) AddRelease(request ReleaseRequest) { batch.addCall().encodeRelease(&request) }
 
 // AddCancel adds a call of Client.Cancel.
-func (batch *Batch) AddCancel(id string) { batch.addCall(encodeCancel(id, "")) }
+func (batch *Batch) AddCancel(id string) { batch.addCall().encodeCancel(id, "") }
 
-func (batch *Batch) addCall(call *itemCall) {
-	call.batchIndex, batch.calls = len(batch.calls), append(batch.calls, call)
+func (batch *Batch) addCall() *itemCall {
+	if batch.callCount == len(batch.blocks)*blockCallCount {
+		block := &callBlock{}
+		for index := range block.calls {
+			block.calls[index].item = block.items[index][:0]
+		}
+		batch.blocks = append(batch.blocks, block)
+	}
+	batch.callCount++
+	return batch.getCall(batch.callCount - 1)
+}
+
+func (batch *Batch) getCall(index int) *itemCall {
+	return &batch.blocks[index/blockCallCount].calls[index%blockCallCount]
 }
 
 // Send empties the batch, and returns once each of its calls is decided or ctx has ended. The results are in the
 // order of the calls, and are valid until the next Send.
 func (batch *Batch) Send(ctx context.Context) []Result {
-	batch.results = slices.Grow(batch.results[:0], len(batch.calls))[:len(batch.calls)]
+	batch.results = slices.Grow(batch.results[:0], batch.callCount)[:batch.callCount]
 	clear(batch.results)
-	batch.startAttempts(ctx)
-	isComplete := batch.waitForAttempts(ctx)
-	for index, call := range batch.calls {
-		if call != nil {
-			batch.finishCall(ctx, call, &batch.results[index])
+	for start := 0; start < batch.callCount; start += maxRoundCallCount {
+		batch.startAttempts(ctx, start, min(start+maxRoundCallCount, batch.callCount))
+		batch.waitForAttempts(ctx)
+		for _, call := range batch.started {
+			call.finishInBatch(ctx)
 		}
 	}
-	if batch.retries.Wait(); !isComplete {
-		batch.group = nil // The links still use it.
+	if batch.retries.Wait(); ctx.Err() != nil {
+		batch.blocks, batch.started = nil, nil // The links may still own calls.
 	}
-	clear(batch.calls)
-	batch.calls = batch.calls[:0]
+	batch.callCount = 0
 	return batch.results
 }
 
 // startAttempts wakes each link only after all calls are queued, so that they share messages.
-func (batch *Batch) startAttempts(ctx context.Context) {
-	if batch.group == nil || cap(batch.group.undecided) < len(batch.calls) {
-		batch.group = &callGroup{done: make(chan struct{}, 1), undecided: make(chan *itemCall, cap(batch.calls))}
+func (batch *Batch) startAttempts(ctx context.Context, start, end int) {
+	if batch.group == nil || cap(batch.group.undecided) < end-start {
+		batch.group = &callGroup{done: make(chan struct{}, 1), undecided: make(chan *itemCall, 2*(end-start))}
 	}
-	client, group, now, endErr := batch.client, batch.group, readClock(), batch.client.checkEnded(ctx)
-	group.pendingCount.Store(int64(len(batch.calls)) + 1)
-	for index, call := range batch.calls {
-		if endErr != nil && call.err == nil {
-			call.err = endErr
+	client, group, endErr := batch.client, batch.group, batch.client.checkEnded(ctx)
+	batch.started, batch.links = batch.started[:0], batch.links[:0]
+	for index := start; index < end; index++ {
+		call, result := batch.getCall(index), &batch.results[index]
+		if result.Err = endErr; endErr == nil {
+			result.Err = client.routeCall(ctx, call)
 		}
-		if err := client.routeCall(ctx, call); err != nil {
-			batch.results[index].Err, batch.calls[index] = err, nil
-			group.pendingCount.Add(-1)
-			continue
+		if result.Err == nil {
+			call.group, call.result, batch.started = group, result, append(batch.started, call)
+			call.isDecidedInGroup.Store(false)
 		}
-		call.group = group
-		call.isDecidedInGroup.Store(false)
+	}
+	group.pendingCount.Store(int64(len(batch.started)) + 1)
+	now := readClock()
+	for _, call := range batch.started {
 		link := client.prepareAttempt(call, 0, now)
 		if link.queueCall(call); !slices.Contains(batch.links, link) {
 			batch.links = append(batch.links, link)
@@ -102,42 +129,42 @@ func (batch *Batch) startAttempts(ctx context.Context) {
 	for _, link := range batch.links {
 		link.dispatchCalls(true)
 	}
-	batch.links = batch.links[:0]
 	group.countEndedAttempt()
 }
 
-// waitForAttempts starts each retry at once. It reports false if ctx ends before the last first attempt.
-func (batch *Batch) waitForAttempts(ctx context.Context) (isComplete bool) {
-	for group := batch.group; !isComplete || len(group.undecided) > 0; {
+// waitForAttempts returns after the last first attempt, or when ctx ends. It starts each retry at once.
+func (batch *Batch) waitForAttempts(ctx context.Context) {
+	for group, isComplete := batch.group, false; !isComplete || len(group.undecided) > 0; {
 		select {
 		case call := <-group.undecided:
 			batch.startRetry(ctx, call)
 		case <-group.done:
 			isComplete = true
 		case <-ctx.Done():
-			return false
+			batch.group = nil // The links may still use it.
+			return
 		}
 	}
-	return true
 }
 
 func (batch *Batch) startRetry(ctx context.Context, call *itemCall) {
-	result := &batch.results[call.batchIndex]
-	batch.calls[call.batchIndex] = nil
+	result := call.result
+	call.result, call.done = nil, make(chan struct{}, 1)
 	batch.retries.Go(func() {
-		result.Err = batch.client.retryItem(ctx, call, true, func() error { return call.decodeSuccess(result) })
+		_, result.Err = batch.client.retryItem(ctx, call, true, func() error { return call.decodeSuccess(result) })
 	})
 }
 
-// finishCall sets the result of a call that has had no retry.
-func (batch *Batch) finishCall(ctx context.Context, call *itemCall, result *Result) {
-	if !call.isDecidedInGroup.Load() {
+// finishInBatch sets the call's result, unless a retry does.
+func (call *itemCall) finishInBatch(ctx context.Context) {
+	switch result := call.result; {
+	case result == nil:
+	case call.isDecidedInGroup.Load():
+		_, result.Err = call.finishAttempt(func() error { return call.decodeSuccess(result) })
+		call.getRetryQueue().recordDecision()
+	default:
 		result.Err = ctx.Err()
-		return
 	}
-	_, result.Err = call.finishAttempt(func() error { return call.decodeSuccess(result) })
-	call.getRetryQueue().recordDecision()
-	call.recycle()
 }
 
 // signalEnd returns the call to its caller.

@@ -128,6 +128,20 @@ func TestLateResultsOfAnEndedBatchReachNoLaterCall(t *testing.T) {
 	}
 }
 
+func TestBatchCanExceedTheQueueOfALink(t *testing.T) {
+	const callCount = 70_000
+	batch := startFixture(t, noNode, func(topology.NodeID, protocol.Request) protocol.Response { return responseOK }).client.NewBatch()
+	for index := range callCount {
+		batch.AddGrant(client.GrantRequest{ID: "@fra/0:a", Pool: "show", Quantity: int64(index) + 1})
+	}
+	results := batch.Send(t.Context())
+	for index := range callCount {
+		if result := results[index]; result.Err != nil || result.Grant.Quantity != int64(index)+1 {
+			t.Fatalf("call=%d has result=%+v, expected its own grant", index, result)
+		}
+	}
+}
+
 func TestBatchLeavesAPausedNode(t *testing.T) {
 	fixture := startFixture(t, topology.MakeNodeID(0, 1), func(topology.NodeID, protocol.Request) protocol.Response { return responseOK })
 	batch := fixture.client.NewBatch()

@@ -18,10 +18,11 @@ func TestOverloadRefusalsKeepAStreamOnlyWhileEveryCallEnds(t *testing.T) {
 		socket, peer := net.Pipe()
 		peer.Close()
 		link := newLink(&Client{}, "http://balancer", true)
-		link.conn, link.pending[0] = linestream.NewConn(socket, socket, ws.StateClientSide), &itemCall{}
+		link.conn = linestream.NewConn(socket, socket, ws.StateClientSide)
+		link.pending.addCall(0, &itemCall{})
 		for index := range int64(5 * time.Second / tickInterval) {
-			if link.pending[index+1] = (&itemCall{}); index > 0 || !isBlocked {
-				delete(link.pending, index)
+			if link.pending.addCall(index+1, &itemCall{}); index > 0 || !isBlocked {
+				link.pending.removeCall(index)
 			}
 			link.recordProgress(&result{Result: callframe.Result{Status: http.StatusServiceUnavailable}, isFailure: true})
 			link.closeIfStalled()

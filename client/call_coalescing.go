@@ -15,21 +15,26 @@ const (
 func (link *link) getCoalescingDelay() time.Duration {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	oldest, queuedCount := link.queue.peekCall(), link.queue.length.Load()
+	oldest := link.queue.peekCall()
 	// A forwarded call may be behind many others only because its shard is distant, and must not delay the node's own.
-	if oldest == nil || !link.endsAtNode(oldest.shard.leader.Load()) || queuedCount >= fullCallCount || link.queue.getBacklogLength() > 0 ||
-		queuedCount*messagesPerRoundTrip >= oldest.shard.latency.requestCount.Load() {
+	if oldest == nil || !link.endsAtNode(oldest.shard.leader.Load()) || link.queue.getBacklogLength() > 0 {
+		return 0
+	}
+	dueCount := min(fullCallCount, (oldest.shard.latency.requestCount.Load()+messagesPerRoundTrip-1)/messagesPerRoundTrip)
+	if link.queue.awaitLength(dueCount) {
 		return 0
 	}
 	return oldest.ticket.startedAt + maxCoalescingDelay - readClock()
 }
 
-// waitUntilCallsAreDue is woken by each new call and each result.
-func (link *link) waitUntilCallsAreDue() {
+// waitUntilCallsAreDue is woken by each result, and by the call that completes a message.
+func (link *link) waitUntilCallsAreDue(timer *time.Timer) {
 	for delay := link.getCoalescingDelay(); delay > 0; delay = link.getCoalescingDelay() {
+		timer.Reset(delay)
 		select {
 		case <-link.wakeup:
-		case <-time.After(delay):
+		case <-timer.C:
 		}
 	}
+	link.queue.awaitLength(0)
 }

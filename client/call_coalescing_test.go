@@ -5,6 +5,16 @@ import (
 	"time"
 )
 
+func TestOnlyTheCallThatCompletesAMessageWakesTheWriter(t *testing.T) {
+	var queue callQueue
+	queue.awaitLength(3)
+	for index, expected := range []bool{false, false, true} {
+		if needsSignal := queue.pushCall(&itemCall{}); needsSignal != expected {
+			t.Errorf("call=%d has needsSignal=%t", index, needsSignal)
+		}
+	}
+}
+
 func TestOnlyCallsBehindManyOthersWait(t *testing.T) {
 	for _, test := range []struct {
 		queuedCount, sentCount int64

@@ -25,35 +25,35 @@ const (
 	operationGet     = "get"
 )
 
-func encodeGrant(request *GrantRequest) *itemCall {
-	return encodeCall(&callframe.Call{
+func (call *itemCall) encodeGrant(request *GrantRequest) *itemCall {
+	return call.encodeCall(&callframe.Call{
 		Operation: operationGrant, ID: request.ID, Pool: request.Pool, Quantity: request.Quantity, TTLMillis: convertTTL(request.TTL),
 		Items: convertItems(request.Items), AnyOf: request.AnyOf, MinQuantity: request.MinQuantity,
 		Reference: request.Reference, Channel: request.Channel, Durability: convertDurability(request.Durability),
 	})
 }
 
-func encodeConfirm(id string, durability Durability) *itemCall {
-	return encodeCall(&callframe.Call{Operation: operationConfirm, GrantID: id, Durability: convertDurability(durability)})
+func (call *itemCall) encodeConfirm(id string, durability Durability) *itemCall {
+	return call.encodeCall(&callframe.Call{Operation: operationConfirm, GrantID: id, Durability: convertDurability(durability)})
 }
 
-func encodeExtension(request *ExtendRequest) *itemCall {
-	return encodeCall(&callframe.Call{Operation: operationExtend, GrantID: request.GrantID, ID: request.ID, TTLMillis: convertTTL(request.TTL)})
+func (call *itemCall) encodeExtension(request *ExtendRequest) *itemCall {
+	return call.encodeCall(&callframe.Call{Operation: operationExtend, GrantID: request.GrantID, ID: request.ID, TTLMillis: convertTTL(request.TTL)})
 }
 
-func encodeAmendment(request *AmendRequest) *itemCall {
-	return encodeCall(&callframe.Call{
+func (call *itemCall) encodeAmendment(request *AmendRequest) *itemCall {
+	return call.encodeCall(&callframe.Call{
 		Operation: operationAmend, GrantID: request.GrantID, ID: request.ID, Add: convertItems(request.Add), Remove: convertItems(request.Remove),
 		IfState: string(request.IfState), Durability: convertDurability(request.Durability),
 	})
 }
 
-func encodeCancel(id string, ifState State) *itemCall {
-	return encodeCall(&callframe.Call{Operation: operationCancel, GrantID: id, IfState: string(ifState)})
+func (call *itemCall) encodeCancel(id string, ifState State) *itemCall {
+	return call.encodeCall(&callframe.Call{Operation: operationCancel, GrantID: id, IfState: string(ifState)})
 }
 
-func encodeRelease(request *ReleaseRequest) *itemCall {
-	call := encodeCall(&callframe.Call{
+func (call *itemCall) encodeRelease(request *ReleaseRequest) *itemCall {
+	call.encodeCall(&callframe.Call{
 		Operation: operationRelease, GrantID: request.GrantID, ID: request.ID, Pool: request.Pool, Quantity: request.Quantity,
 		Durability: convertDurability(request.Durability),
 	})
@@ -66,9 +66,9 @@ func encodeRelease(request *ReleaseRequest) *itemCall {
 	return call
 }
 
-// encodeCall leaves an error in the result's err.
-func encodeCall(members *callframe.Call) *itemCall {
-	call := takeItemCall(members.Operation, members.GrantID)
+// encodeCall returns call, and leaves an error in call.err.
+func (call *itemCall) encodeCall(members *callframe.Call) *itemCall {
+	call.reset(members.Operation, members.GrantID)
 	call.isRemote = members.Durability == string(DurabilityRemote)
 	if members.Operation == operationGrant {
 		call.id, call.pool = members.ID, selectRoutingPool(members)

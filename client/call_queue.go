@@ -22,19 +22,29 @@ type callQueue struct {
 	arrivals atomic.Pointer[itemCall]
 	head     *itemCall
 	length   atomic.Int64
+	// awaitedLength is the length below which the writer needs no signal.
+	awaitedLength atomic.Int64
 	// backlogStart is the start time of the oldest call while the writer cannot empty the queue, and otherwise 0.
 	backlogStart atomic.Int64
 }
 
 // pushCall reports whether the writer needs a signal. With a backlog, it gets one from the next result.
 func (queue *callQueue) pushCall(call *itemCall) (needsSignal bool) {
-	queue.length.Add(1)
+	length := queue.length.Add(1)
 	for {
 		newest := queue.arrivals.Load()
 		if call.next = newest; queue.arrivals.CompareAndSwap(newest, call) {
-			return queue.backlogStart.Load() == 0
+			return queue.backlogStart.Load() == 0 && length >= queue.awaitedLength.Load()
 		}
 	}
+}
+
+// awaitLength reports whether the queue has length calls. If not, the call that completes them signals the writer.
+func (queue *callQueue) awaitLength(length int64) (isReached bool) {
+	if queue.awaitedLength.Load() != length {
+		queue.awaitedLength.Store(length)
+	}
+	return queue.length.Load() >= length
 }
 
 // isFull keeps a long queue from sending each call just before its deadline, too late for the response. In a

@@ -132,7 +132,7 @@ type Release struct {
 // Grant takes units from a pool or from all of a cart's, or returns ErrSoldOut. The result describes the grant as it was
 // first decided, with the request's Reference and Channel. GetGrant reads its current state, and a channel that came from the token.
 func (client *Client) Grant(ctx context.Context, request GrantRequest) (Grant, error) {
-	return client.executeGrantCall(ctx, encodeGrant(&request))
+	return client.executeGrantCall(ctx, takeItemCall().encodeGrant(&request))
 }
 
 // Confirm makes a hold permanent, or returns ErrExpired. A repeat succeeds even if the grant has since been released, so
@@ -143,35 +143,35 @@ func (client *Client) Confirm(ctx context.Context, id string) (Grant, error) {
 
 // ConfirmWithDurability is Confirm. Use DurabilityRemote after a payment.
 func (client *Client) ConfirmWithDurability(ctx context.Context, id string, durability Durability) (Grant, error) {
-	return client.executeGrantCall(ctx, encodeConfirm(id, durability))
+	return client.executeGrantCall(ctx, takeItemCall().encodeConfirm(id, durability))
 }
 
 // Extend prolongs a hold, and never shortens it. If the grant is not held, it returns ErrExpired, ErrReleased or ErrConfirmed.
 func (client *Client) Extend(ctx context.Context, request ExtendRequest) (Grant, error) {
-	return client.executeGrantCall(ctx, encodeExtension(&request))
+	return client.executeGrantCall(ctx, takeItemCall().encodeExtension(&request))
 }
 
 // Cancel ensures that the id holds nothing and never will, whether or not its grant request has
 // arrived. It is the way to abandon a Grant call whose outcome is unknown.
 func (client *Client) Cancel(ctx context.Context, id string) (Grant, error) {
-	return client.executeGrantCall(ctx, encodeCancel(id, ""))
+	return client.executeGrantCall(ctx, takeItemCall().encodeCancel(id, ""))
 }
 
 // CancelIfHeld is Cancel, except that a confirmed grant keeps its units and gets ErrConfirmed.
 func (client *Client) CancelIfHeld(ctx context.Context, id string) (Grant, error) {
-	return client.executeGrantCall(ctx, encodeCancel(id, StateHeld))
+	return client.executeGrantCall(ctx, takeItemCall().encodeCancel(id, StateHeld))
 }
 
 // Release returns some or all of a grant's units to its pool.
 func (client *Client) Release(ctx context.Context, request ReleaseRequest) (Release, error) {
 	var result Result
-	client.executeTypedCall(ctx, encodeRelease(&request), &result)
+	client.executeTypedCall(ctx, takeItemCall().encodeRelease(&request), &result)
 	return result.Release, result.Err
 }
 
 // GetGrant reads an id's outcome and current state, or returns ErrGrantNotFound.
 func (client *Client) GetGrant(ctx context.Context, id string) (Grant, error) {
-	return client.executeGrantCall(ctx, encodeCall(&callframe.Call{Operation: operationGet, GrantID: id}))
+	return client.executeGrantCall(ctx, takeItemCall().encodeCall(&callframe.Call{Operation: operationGet, GrantID: id}))
 }
 
 func (client *Client) executeGrantCall(ctx context.Context, call *itemCall) (Grant, error) {

@@ -2,10 +2,15 @@ package client
 
 import (
 	"crypto/rand"
+	"encoding/base32"
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
+
+const randomByteCount = 16
+
+var idEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
 
 // MakeID returns the id for key in the client's site, such as "@fra:order-123". Its shard is a hash of
 // the id. The same key gives a different id in another site, so store the id, not the key, if a retry
@@ -29,7 +34,10 @@ func (client *Client) NewIDForPool(pool string) string {
 	if siteIndex := int32(shard.siteIndex); client.router.idSiteIndex.Load() != siteIndex {
 		client.router.idSiteIndex.Store(siteIndex)
 	}
-	return *shard.idPrefix.Load() + client.idPrefix + rand.Text()
+	var random [randomByteCount]byte
+	var text [2 * randomByteCount]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	return *shard.idPrefix.Load() + client.idPrefix + string(idEncoding.AppendEncode(text[:0], random[:]))
 }
 
 // NewIDForItems is NewIDForPool for a cart. Its shard holds the rights of the first item, and fetches those of the others.

@@ -45,7 +45,7 @@ type Response struct {
 // bytes. A Response whose Status is not 0 is the last one from a node, also if there is an error.
 func (client *Client) SendItem(ctx context.Context, id string, item []byte) (Response, error) {
 	header := readItemHeader(item)
-	call := takeItemCall(header.Operation, id)
+	call := takeItemCall().reset(header.Operation, id)
 	line := jsontext.Value(append(call.item, item...))
 	if err := line.Compact(); err != nil || !utf8.Valid(line) || line.Kind() != '{' || len(line) == len("{}") || len(line) > maxItemSize {
 		return Response{}, makeInvalidRequestError("item=%.80q must be a non-empty JSON object of at most %d bytes of UTF-8", item, maxItemSize)
@@ -56,7 +56,7 @@ func (client *Client) SendItem(ctx context.Context, id string, item []byte) (Res
 
 // RelayCall is SendItem for escrowd's own proxy, which has parsed the call.
 func (client *Client) RelayCall(ctx context.Context, members *callframe.Call) (Response, error) {
-	return client.relayItem(ctx, encodeCall(members))
+	return client.relayItem(ctx, takeItemCall().encodeCall(members))
 }
 
 // readItemHeader returns zero values for an invalid item, which the node rejects.
@@ -114,7 +114,7 @@ type itemCall struct {
 	done chan struct{}
 	// group is set during the first attempt of a call in a Batch.
 	group            *callGroup
-	batchIndex       int
+	result           *Result
 	isDecidedInGroup atomic.Bool
 
 	// A success from a stream has grant or release, and no response.Body, unless needsJSONBody is set.
@@ -129,18 +129,14 @@ var itemCallPool = sync.Pool{New: func() any {
 	return &itemCall{item: buffer[:0:typicalItemSize], response: Response{Body: buffer[typicalItemSize:]}, done: make(chan struct{}, 1)}
 }}
 
-func takeItemCall(operation, id string) *itemCall {
-	call := itemCallPool.Get().(*itemCall)
+func takeItemCall() *itemCall { return itemCallPool.Get().(*itemCall) }
+
+// reset prepares call for another use, and returns it.
+func (call *itemCall) reset(operation, id string) *itemCall {
 	call.item, call.operation, call.id, call.pool, call.err = call.item[:0], operation, id, "", nil
-	call.isRead, call.needsJSONBody = operation == operationGet, false
+	call.isRead, call.needsJSONBody, call.avoidedLink = operation == operationGet, false, nil
 	call.isCompletion = admission.GetItemClass(operation) == admission.ClassCompletion
 	return call
-}
-
-// recycle requires that no link owns the call.
-func (call *itemCall) recycle() {
-	call.ctx, call.shard, call.avoidedLink = nil, nil, nil
-	itemCallPool.Put(call)
 }
 
 // getRetryQueue keeps completions from waiting behind the retries of orders.
@@ -157,13 +153,21 @@ func (client *Client) executeItem(ctx context.Context, call *itemCall, handleRes
 	if err := client.routeCall(ctx, call); err != nil {
 		return err
 	}
-	return client.retryItem(ctx, call, false, handleResponse)
+	isAbandoned, err := client.retryItem(ctx, call, false, handleResponse)
+	if isAbandoned {
+		return err
+	}
+	if errors.Is(err, errNoStream) {
+		err = client.readGrantOverHTTP(ctx, call, handleResponse)
+	}
+	call.ctx, call.shard, call.avoidedLink = nil, nil, nil
+	itemCallPool.Put(call)
+	return err
 }
 
-// retryItem is executeItem for a routed call. With hasAttempt, its first attempt has already ended.
-func (client *Client) retryItem(ctx context.Context, call *itemCall, hasAttempt bool, handleResponse func() error) error {
-	isAbandoned := false
-	err := client.retry(ctx, call.isRead, call.getRetryQueue(), func(attemptCount int) (sendCount int, err error) {
+// retryItem sends a routed call. With hasAttempt, its first attempt has already ended. isAbandoned means that a link still owns it.
+func (client *Client) retryItem(ctx context.Context, call *itemCall, hasAttempt bool, handleResponse func() error) (isAbandoned bool, err error) {
+	err = client.retry(ctx, call.isRead, call.getRetryQueue(), func(attemptCount int) (sendCount int, err error) {
 		if hasAttempt && attemptCount == 0 {
 			return call.finishAttempt(handleResponse)
 		}
@@ -174,13 +178,7 @@ func (client *Client) retryItem(ctx context.Context, call *itemCall, hasAttempt 
 		}
 		return call.finishAttempt(handleResponse)
 	})
-	if errors.Is(err, errNoStream) && !isAbandoned {
-		err = client.readGrantOverHTTP(ctx, call, handleResponse)
-	}
-	if !isAbandoned {
-		call.recycle()
-	}
-	return err
+	return isAbandoned, err
 }
 
 func (client *Client) routeCall(ctx context.Context, call *itemCall) (err error) {
@@ -257,14 +255,7 @@ func (call *itemCall) endAttempt(err error) {
 }
 
 // completeAttempt ends an attempt with a copy of its result.
-func (call *itemCall) completeAttempt(result *result, now time.Duration) {
-	switch {
-	case call.isParked:
-	case result.isFailure:
-		call.shard.latency.recordFailure(call.ticket, now)
-	default:
-		call.shard.latency.recordResponse(call.ticket, now)
-	}
+func (call *itemCall) completeAttempt(result *result) {
 	call.response, call.err = Response{
 		Status: result.Status, Replayed: result.Replayed, GrantState: State(result.GrantState),
 		GrantVersion: result.GrantVersion, HasGrantVersion: result.HasGrantVersion, Body: append(call.response.Body[:0], result.Body...),

@@ -11,7 +11,8 @@ import (
 const (
 	// latencyDecayTime makes an unused shard look faster, so that it is tried again.
 	latencyDecayTime = time.Second
-	// A sample has minSampleWeight in the smoothed latency, and up to maxSampleWeight if the last one is old.
+	// A sample has minSampleWeight in the smoothed latency, and up to maxSampleWeight if the last one is old
+	// or it stands for several responses.
 	minSampleWeight = 1.0 / 8
 	maxSampleWeight = 1.0 / 2
 	// failureLatency is the least that a failure counts as. A quick refusal would otherwise attract calls.
@@ -47,20 +48,68 @@ type latencyTicket struct {
 	startedAt time.Duration
 }
 
-func (tracker *latencyTracker) recordSend(ticket *latencyTicket) {
+// recordSends takes each tracker's mutex once for a run of its calls.
+func recordSends(calls []*itemCall) {
+	for len(calls) > 0 {
+		count := 1
+		for count < len(calls) && calls[count].shard == calls[0].shard {
+			count++
+		}
+		calls[0].shard.latency.recordSends(calls[:count])
+		calls = calls[count:]
+	}
+}
+
+func (tracker *latencyTracker) recordSends(calls []*itemCall) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	if count := len(tracker.startTimes); count == cap(tracker.startTimes) {
-		tracker.buffer = slices.Grow(tracker.buffer, 2*count+1)
+	if count := len(tracker.startTimes) + len(calls); count > cap(tracker.startTimes) {
+		tracker.buffer = slices.Grow(tracker.buffer, 2*count)
 		tracker.startTimes = append(tracker.buffer, tracker.startTimes...)
 	}
-	if tracker.startTimes = append(tracker.startTimes, ticket.startedAt); len(tracker.startTimes) == 1 {
-		tracker.oldestStart.Store(int64(ticket.startedAt))
+	if len(tracker.startTimes) == 0 {
+		tracker.oldestStart.Store(int64(calls[0].ticket.startedAt))
 	}
-	tracker.requestCount.Add(1)
-	ticket.sequence = tracker.droppedCount + int64(len(tracker.startTimes))
-	if tracker.unsentIDCount.Load() > 0 {
-		tracker.unsentIDCount.Add(-1)
+	for _, call := range calls {
+		tracker.startTimes = append(tracker.startTimes, call.ticket.startedAt)
+		call.ticket.sequence = tracker.droppedCount + int64(len(tracker.startTimes))
+	}
+	tracker.requestCount.Add(int64(len(calls)))
+	if unsentCount := tracker.unsentIDCount.Load(); unsentCount > 0 {
+		tracker.unsentIDCount.Add(-min(unsentCount, int64(len(calls))))
+	}
+}
+
+// latencySamples combines a run of responses from one shard, which arrived together, into one sample.
+type latencySamples struct {
+	tracker *latencyTracker
+	// ticket is that of the call that was sent last.
+	ticket     latencyTicket
+	count      int
+	latencySum time.Duration
+}
+
+func (samples *latencySamples) addResult(call *itemCall, decoded *result, now time.Duration) {
+	tracker := &call.shard.latency
+	switch {
+	case call.isParked:
+		return
+	case decoded.isFailure:
+		tracker.recordFailure(call.ticket, now)
+		return
+	case tracker != samples.tracker:
+		samples.flush(now)
+	}
+	if call.ticket.sequence >= samples.ticket.sequence {
+		samples.ticket = call.ticket
+	}
+	samples.tracker, samples.count, samples.latencySum = tracker, samples.count+1, samples.latencySum+now-call.ticket.startedAt
+}
+
+func (samples *latencySamples) flush(now time.Duration) {
+	if samples.count > 0 {
+		samples.tracker.recordSample(samples.ticket, now, samples.latencySum/time.Duration(samples.count), samples.count)
+		*samples = latencySamples{}
 	}
 }
 
@@ -71,18 +120,14 @@ func (tracker *latencyTracker) forgetRequest(ticket latencyTicket) {
 	tracker.dropThrough(ticket)
 }
 
-func (tracker *latencyTracker) recordResponse(ticket latencyTicket, now time.Duration) {
-	tracker.recordSample(ticket, now, now-ticket.startedAt)
-}
-
 func (tracker *latencyTracker) recordFailure(ticket latencyTicket, now time.Duration) {
-	tracker.recordSample(ticket, now, max(now-ticket.startedAt, failureLatency))
+	tracker.recordSample(ticket, now, max(now-ticket.startedAt, failureLatency), 1)
 }
 
-func (tracker *latencyTracker) recordSample(ticket latencyTicket, now, latency time.Duration) {
+func (tracker *latencyTracker) recordSample(ticket latencyTicket, now, latency time.Duration, responseCount int) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	weight := min(max(tracker.getSampleAge(now), minSampleWeight), maxSampleWeight)
+	weight := min(max(tracker.getSampleAge(now), minSampleWeight*float64(responseCount)), maxSampleWeight)
 	tracker.smoothed.Add(int64(weight * float64(int64(latency)-tracker.smoothed.Load())))
 	tracker.sampledAt.Store(int64(now))
 	tracker.dropThrough(ticket)

@@ -60,10 +60,13 @@ type link struct {
 	mutex sync.Mutex
 	// nodeName is that of the latest handshake, which the layout may not have yet.
 	nodeName string
-	// pending holds the sent calls by index.
-	pending map[int64]*itemCall
-	// windowCount is the number of pending calls that count against windowSize.
+	pending  pendingCalls
+	// sentCalls is a buffer of takeMessage.
+	sentCalls []*itemCall
+	// windowCount is the number of pending calls that count against the window.
 	windowCount int
+	// decidedCount is the number of those that have had a decision since the last tick, and lastDecidedCount in the tick before.
+	decidedCount, lastDecidedCount int
 	// conn is nil unless a stream is open.
 	conn *linestream.Conn
 	// isRunning is set from the start of a dial to the end of its stream.
@@ -90,7 +93,7 @@ type link struct {
 func newLink(client *Client, url string, isBalancer bool) *link {
 	return &link{
 		client: client, url: url, isBalancer: isBalancer, wakeup: make(wakeup.Channel, 1),
-		pending: map[int64]*itemCall{}, batchQueues: map[batchClass]*batchQueue{}, responseTimeout: minResponseTimeout,
+		batchQueues: map[batchClass]*batchQueue{}, responseTimeout: minResponseTimeout,
 	}
 }
 
@@ -239,14 +242,14 @@ func (link *link) identifyNode(timeout time.Duration) error {
 
 // failCalls requires the mutex.
 func (link *link) failCalls(err error) {
-	for _, call := range link.pending {
+	for _, call := range link.pending.rangeCalls() {
 		call.failAttempt(err)
 	}
 	link.queue.failCalls(err)
 	for _, queue := range link.batchQueues {
 		queue.failCalls(err)
 	}
-	link.pending, link.windowCount, link.waitingTime = map[int64]*itemCall{}, 0, 0
+	link.pending, link.windowCount, link.waitingTime = pendingCalls{}, 0, 0
 	link.recordBacklog(false)
 }
 
@@ -271,6 +274,7 @@ func (link *link) makeTimeoutError(timeout time.Duration) error {
 func (link *link) handleTick() {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
+	link.decidedCount, link.lastDecidedCount = 0, link.decidedCount
 	if !link.isRunning || link.usesBatches {
 		return
 	}
@@ -278,7 +282,7 @@ func (link *link) handleTick() {
 		link.wakeup.Signal()
 	}
 	link.closeIfStalled()
-	if link.conn != nil && len(link.pending) == 0 && !link.isFailing.Load() {
+	if link.conn != nil && link.pending.count == 0 && !link.isFailing.Load() {
 		return
 	}
 	link.unresponsiveTime += tickInterval
@@ -307,13 +311,13 @@ func (link *link) recordProgress(final *result) {
 // closeIfStalled leaves a node that sends messages but decides nothing. Heartbeats continue while its event loop
 // is blocked, and a load balancer keeps the streams of a node that fails its health check. It requires the mutex.
 func (link *link) closeIfStalled() {
-	if link.pending[link.watchedIndex] == nil && !link.mayBePartitioned {
-		for index := range link.pending {
+	if link.pending.getCall(link.watchedIndex) == nil && !link.mayBePartitioned {
+		for index := range link.pending.rangeCalls() {
 			link.stalledTime, link.watchedIndex = 0, index // Any call will do: a blocked node refuses later ones within a tick.
 			break
 		}
 	}
-	if link.conn == nil || len(link.pending) == 0 && !link.mayBePartitioned {
+	if link.conn == nil || link.pending.count == 0 && !link.mayBePartitioned {
 		link.stalledTime, link.mayBePartitioned = 0, false
 	} else if link.stalledTime += tickInterval; link.stalledTime >= timing.NodeCallTimeout+2*link.responseTimeout {
 		link.suspectNode()

@@ -80,11 +80,10 @@ func (link *link) takeBatch(queue *batchQueue) (calls []*itemCall, body []byte) 
 		case call.isRead:
 			call.failAttempt(errNoStream)
 		default:
-			call.shard.latency.recordSend(&call.ticket)
 			calls, body = append(calls, call), append(appendItemAsJSON(body, call.item), ',')
 		}
 	}
-	if len(calls) == 0 {
+	if recordSends(calls); len(calls) == 0 {
 		queue.senderCount--
 	}
 	return calls, append(body[:len(body)-1], "]}"...)
@@ -124,6 +123,9 @@ func (batch *sentBatch) completeCall(decoded *result) {
 	if call := batch.calls[decoded.Index]; call != nil {
 		batch.calls[decoded.Index] = nil
 		link.recordLatency(now - call.ticket.startedAt)
+		var samples latencySamples
+		samples.addResult(call, decoded, now)
+		samples.flush(now)
 		link.deliverResult(call, decoded, now)
 	}
 }

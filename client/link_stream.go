@@ -14,7 +14,8 @@ import (
 
 const (
 	// windowSize bounds the calls in progress at the node's own shards, below the burst that a node admits.
-	// Waiting here is cheaper than a refusal and a retry. Forwarded and parked calls do not count.
+	// Waiting here is cheaper than a refusal and a retry. Forwarded and parked calls do not count. A node also admits
+	// what it completed in 100 ms, so the window grows to the calls of half a tick.
 	windowSize = 3072
 )
 
@@ -47,9 +48,11 @@ func (link *link) runStream(conn *linestream.Conn) (err error) {
 // writeCalls sends all queued calls together, so messages grow with the load and a lone call is not delayed.
 func (link *link) writeCalls(conn *linestream.Conn, ended <-chan struct{}) {
 	var message []byte
+	timer := time.NewTimer(maxCoalescingDelay)
+	defer timer.Stop()
 	var nextIndex int64
 	for {
-		link.waitUntilCallsAreDue()
+		link.waitUntilCallsAreDue(timer)
 		var isDue bool
 		if message, isDue = link.takeMessage(message[:0], &nextIndex); !isDue {
 			select {
@@ -72,7 +75,7 @@ func (link *link) writeCalls(conn *linestream.Conn, ended <-chan struct{}) {
 func (link *link) hasPendingCalls() bool {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	return len(link.pending) > 0
+	return link.pending.count > 0
 }
 
 // takeMessage moves calls from queued to pending, and drops those whose callers have left. An empty
@@ -83,7 +86,9 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 	if link.isFailing.Load() {
 		return message, false // Copies of its calls would only add to the backlog of an unresponsive node.
 	}
-	isBlocked := func() bool { return len(message) >= linestream.FullMessageSize || link.windowCount >= windowSize }
+	isBlocked := func() bool {
+		return len(message) >= linestream.FullMessageSize || link.windowCount >= max(windowSize, link.lastDecidedCount/2)
+	}
 	for now := readClock(); !isBlocked() && link.queue.peekCall() != nil; {
 		call := link.queue.popCall()
 		if err := call.ctx.Err(); err != nil {
@@ -98,10 +103,12 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 		if call.isInWindow = !link.client.returnsOverload && link.endsAtNode(call.shard.leader.Load()); call.isInWindow {
 			link.windowCount++
 		}
-		call.shard.latency.recordSend(&call.ticket)
-		link.pending[*nextIndex] = call
+		link.sentCalls = append(link.sentCalls, call)
+		link.pending.addCall(*nextIndex, call)
 		*nextIndex++
 	}
+	recordSends(link.sentCalls)
+	link.sentCalls = link.sentCalls[:0]
 	link.recordBacklog(isBlocked())
 	if isDue = len(message) > 0 || link.idleTime >= keepaliveInterval; isDue {
 		link.idleTime = 0
@@ -152,10 +159,11 @@ func (link *link) takeCompletions(completions []completion, results []result, no
 	defer link.mutex.Unlock()
 	link.failureCount = 0
 	link.markResponsive()
+	var samples latencySamples
 	for position := range results {
 		decoded := &results[position]
 		for index := decoded.Index; index < decoded.Index+decoded.Count; index++ {
-			switch call := link.pending[index]; {
+			switch call := link.pending.getCall(index); {
 			case call == nil: // It has timed out.
 			case decoded.Status == http.StatusProcessing:
 				call.isParked = true
@@ -163,7 +171,11 @@ func (link *link) takeCompletions(completions []completion, results []result, no
 				link.leaveWindow(call)
 				call.shard.latency.forgetRequest(call.ticket)
 			case decoded.Status >= http.StatusOK:
-				delete(link.pending, index)
+				link.pending.removeCall(index)
+				if call.isInWindow && !decoded.isFailure {
+					link.decidedCount++
+				}
+				samples.addResult(call, decoded, now)
 				link.leaveWindow(call)
 				link.recordLatency(now - call.ticket.startedAt)
 				link.recordProgress(decoded)
@@ -171,6 +183,7 @@ func (link *link) takeCompletions(completions []completion, results []result, no
 			}
 		}
 	}
+	samples.flush(now) // The writer compares its queue with the calls that remain.
 	if link.queue.peekCall() != nil {
 		link.wakeup.Signal()
 	}
@@ -210,5 +223,5 @@ func (link *link) deliverResult(call *itemCall, decoded *result, now time.Durati
 		selector.responsiveUntil.Store(int64(now + maxResponseAge))
 	}
 	selector.recordResult(call.pool, decoded)
-	call.completeAttempt(decoded, now)
+	call.completeAttempt(decoded)
 }

@@ -49,9 +49,9 @@ func TestSubsetsCoverTheSiteEvenly(t *testing.T) {
 }
 
 func sendTestRequest(tracker *latencyTracker) latencyTicket {
-	ticket := latencyTicket{startedAt: 1}
-	tracker.recordSend(&ticket)
-	return ticket
+	call := &itemCall{ticket: latencyTicket{startedAt: 1}}
+	tracker.recordSends([]*itemCall{call})
+	return call.ticket
 }
 
 func TestLatencyEstimate(t *testing.T) {
@@ -64,7 +64,7 @@ func TestLatencyEstimate(t *testing.T) {
 		"refused":     {func(tracker *latencyTracker, first latencyTicket) { tracker.recordFailure(first, time.Microsecond) }, true},
 		"parked":      {(*latencyTracker).forgetRequest, false},
 		"overtaken": {func(tracker *latencyTracker, _ latencyTicket) {
-			tracker.recordResponse(sendTestRequest(tracker), time.Millisecond)
+			tracker.recordSample(sendTestRequest(tracker), time.Millisecond, time.Millisecond, 1)
 		}, false},
 	} {
 		var tracker latencyTracker

@@ -99,7 +99,7 @@ func TestCallJoinsOnlyABacklogThatItsDeadlineAllows(t *testing.T) {
 	link.recordBacklog(true)
 	for timeout, expected := range map[time.Duration]error{2 * time.Second: errQueueFull, time.Minute: nil} {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		call := takeItemCall("grant", "a")
+		call := takeItemCall().reset("grant", "a")
 		call.ctx, call.shard, call.ticket = ctx, &shardRoute{}, latencyTicket{startedAt: readClock()}
 		if link.addCall(call); !errors.Is(call.err, expected) {
 			t.Errorf("timeout=%v: got err=%v, expected %v", timeout, call.err, expected)
@@ -156,7 +156,7 @@ func TestCompletionJoinsABacklogThatShedsOrders(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
 	for operation, expected := range map[string]bool{"get": true, "grant": true, "confirm": false, "release": false} {
-		call := takeItemCall(operation, "a")
+		call := takeItemCall().reset(operation, "a")
 		if call.ctx, call.shard = ctx, shard; queue.isFull(call) != expected {
 			t.Errorf("operation=%s: isFull=%t, expected %t", operation, !expected, expected)
 		}

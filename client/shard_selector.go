@@ -26,6 +26,8 @@ const (
 	// shardProbeTimeout ends the probes of a shard once no id considers it.
 	shardProbeTimeout = 10 * time.Second
 	maxResponseAge    = 2 * time.Second
+	selectionInterval = 200 * time.Microsecond
+	maxRunLength      = 256
 )
 
 // shardSelector chooses the shard of each new id in one site. Unless the id belongs at a broker, it uses a small
@@ -37,6 +39,9 @@ type shardSelector struct {
 	// subset is nil until the first id.
 	subset  atomic.Pointer[[]*shardRoute]
 	idCount atomic.Int64
+	// selected serves runLength consecutive ids, so that a busy client compares the shards only every selectionInterval.
+	selected  atomic.Pointer[shardRoute]
+	runLength atomic.Int64
 	// idRate is per second. Only handleTick uses it.
 	idRate float64
 
@@ -94,7 +99,10 @@ func (selector *shardSelector) selectShard(pool string) *shardRoute {
 	if pool != "" && !selector.spreadPools.HasPool(pool) {
 		return selector.selectBroker(pool)
 	}
-	selector.idCount.Add(1)
+	runLength := max(selector.runLength.Load(), 1)
+	if position, selected := (selector.idCount.Add(1)-1)%runLength, selector.selected.Load(); position > 0 && selected != nil {
+		return selected
+	}
 	if selector.subset.Load() == nil {
 		selector.updateSubset(minSubsetSize, affinity.MinWidth)
 	}
@@ -105,7 +113,8 @@ func (selector *shardSelector) selectShard(pool string) *shardRoute {
 			best, bestLatency = shard, latency
 		}
 	}
-	best.latency.unsentIDCount.Add(1)
+	best.latency.unsentIDCount.Add(runLength)
+	selector.selected.Store(best)
 	return best
 }
 
@@ -249,6 +258,7 @@ func (selector *shardSelector) handleTick() {
 		shard.latency.unsentIDCount.Store(0)
 	}
 	rate := float64(selector.idCount.Swap(0)) / tickInterval.Seconds()
+	selector.runLength.Store(min(int64(rate*selectionInterval.Seconds()), maxRunLength))
 	selector.idRate = max(selector.idRate*rateDecay, selector.idRate+rateWeight*(rate-selector.idRate))
 	shardCount := len(selector.getOrder())
 	selector.updateSubset(max(minSubsetSize, min(shardCount, int(selector.idRate/idsPerShardSecond))), selector.width.Update(shardCount))

@@ -55,7 +55,7 @@ func TestSubsetSizeFollowsTheIDRate(t *testing.T) {
 			selector.handleTick()
 		}
 		selected := map[*shardRoute]bool{}
-		for range 2 * shardCount {
+		for range 2 * shardCount * max(selector.runLength.Load(), 1) {
 			selected[selector.selectShard("")] = true
 		}
 		if len(selected) != phase.expectedSize {
