@@ -9,6 +9,7 @@
 #   setup  RUN WORKLOAD             The first load host creates the pools.
 #   load   RUN WORKLOAD START_TIME [PART_FLAG...]
 #                                   Load hosts send their parts from START_TIME, in Unix seconds. With FAULTS=true, servers fail in turn.
+#                                   Every machine samples its time shares in the background, until `report`.
 #   report RUN WORKLOAD             The first load host audits the pools, downloads the records, checks them and prints the summary.
 #   destroy START_TIME              The first load host sends orders from START_TIME. After 5 s, the first site's nodes restart on empty disks.
 #   recover                         The first load host recovers and settles that site, prints the times, and checks the latest orders.
@@ -18,7 +19,7 @@
 set -euo pipefail
 
 : "${ESCROWD:=bin/escrowd}" "${DATA_DIRECTORY:=/var/tmp/escrowd-steps}" "${OUTPUT_DIRECTORY:=steps-output}" "${PARTS_PER_HOST:=1}"
-# Records take gigabytes, so they stay apart from the logs and reports. Load hosts serve them on RECORD_PORT during `report`.
+# Records take gigabytes, so they stay apart from the logs and reports. All hosts serve them on RECORD_PORT during `report`.
 : "${RECORD_DIRECTORY:=/var/tmp/escrowd-records}" "${RECORD_PORT:=7390}"
 # RUN_FLAGS holds the flags that change the workload, such as --scale, and must be the same in setup, load and report.
 : "${RUN_FLAGS:=}" "${FAULTS:=false}"
@@ -77,21 +78,41 @@ set_run() {
   run_flags+=("$2" --run "$1" --config "$cluster_directory/cluster.toml" --token-file "$cluster_directory/private/admin.token" --skip-faults)
 }
 
+# Samples this machine, and the processes whose files NAME.pid are in the directory $1.
+start_sampler() {
+  mkdir -p "$record_directory"
+  "$ESCROWD" bench sample "${run_flags[@]}" --start-at "$start_time" --drain-timeout 10m --machine "$host" --pid-dir "$1" \
+    --output "$record_directory/machine-$host.record" &>"$OUTPUT_DIRECTORY/$run-machine-$host.log" </dev/null &
+  echo $! >"$record_directory.sampler"
+  disown
+}
+
+# Waits until the sampler has written its record.
+stop_sampler() {
+  local pid
+  pid=$(cat "$record_directory.sampler")
+  if grep -qsF "$record_directory/machine-$host.record" "/proc/$pid/cmdline"; then
+    kill "$pid"
+    while grep -qsF "$record_directory/machine-$host.record" "/proc/$pid/cmdline"; do sleep 0.1; done
+  fi
+}
+
 send_parts() {
   local index part pid pids=() exit_code=0
-  mkdir -p "$record_directory"
+  start_sampler "$record_directory"
   for ((index = 0; index < PARTS_PER_HOST; index++)); do
     part=$((host_index * PARTS_PER_HOST + index + 1))
     "$ESCROWD" bench part "${run_flags[@]}" --external-faults="$FAULTS" --clock-skew 50ms --start-at "$start_time" --site "$site" \
       --part "$part/$((host_count * PARTS_PER_HOST))" --output "$record_directory/$site-$part.record" "$@" &>"$OUTPUT_DIRECTORY/$run-$site-$part.log" &
     pids+=($!)
+    echo $! >"$record_directory/part.$part.pid" # No node has this name.
   done
   for pid in "${pids[@]}"; do wait "$pid" || exit_code=1; done
   ((exit_code == 0)) || { tail -qn 1 "$OUTPUT_DIRECTORY/$run-$site"-*.log && return 1; }
 }
 
 # Serves this host's records to one download, or for two minutes.
-serve_records() { tar -C "$record_directory" -c . | timeout 120 python3 -c '
+serve_records() { tar -C "$record_directory" --exclude '*.pid' -c . | timeout 120 python3 -c '
 import shutil, socket, sys
 connection, _ = socket.create_server((sys.argv[1], int(sys.argv[2]))).accept()
 with connection, connection.makefile("wb") as output:
@@ -110,7 +131,7 @@ write_report() {
   local other
   while read -r other; do
     [[ $other == "$host" ]] || download_records "$other" &
-  done < <(awk '$3 == "load" { print $1 }' "$hosts_file")
+  done < <(awk 'NF { print $1 }' "$hosts_file")
   "$ESCROWD" bench audit "${run_flags[@]}" --drain-timeout 3m --output "$record_directory/audit.record"
   wait
   "$ESCROWD" bench merge "$record_directory"/*.record --summary --report-files "$OUTPUT_DIRECTORY/$run"
@@ -120,15 +141,15 @@ case $step-$role in
 start-server) start_nodes ;;
 bootstrap-first) set_remote_flags "$cluster_directory" && "$ESCROWD" cluster bootstrap "${remote_flags[@]}" ;;
 setup-first) set_run "$@" && "$ESCROWD" bench setup "${run_flags[@]}" --drain-timeout 5m ;;
-load-server) if $FAULTS; then start_time=$3 && inject_faults "$2"; fi ;;
+load-server) set_run "$@" && start_time=$3 && start_sampler "/dev/shm/escrowd-steps-$host" && if $FAULTS; then inject_faults "$2"; fi ;;
 load-first | load-load) set_run "$@" && start_time=$3 && send_parts "${@:4}" ;;
-report-first) set_run "$@" && write_report ;;
-report-load) set_run "$@" && serve_records ;;
+report-first) set_run "$@" && stop_sampler && write_report ;;
+report-load | report-server) set_run "$@" && stop_sampler && serve_records ;;
 destroy-first) start_time=$1 && send_orders ;;
 destroy-server) if [[ $site == "${sites[0]}" ]]; then start_time=$1 && sleep_until "$order_seconds" && destroy_nodes && sleep 3 && start_nodes; fi ;;
 recover-first) recover_site ;;
 recover-server) download_config ;;
 stop-server) destroy_nodes ;;
-start-* | bootstrap-* | setup-* | report-* | destroy-* | recover-* | stop-*) ;;
+start-* | bootstrap-* | setup-* | destroy-* | recover-* | stop-*) ;;
 *) echo "step=$step or role=$role is unknown" >&2 && exit 2 ;;
 esac

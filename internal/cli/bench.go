@@ -70,7 +70,7 @@ split one run over several load machines. docs/benchmarking.md has the file form
 		}
 		return executeBench(command, run, flags.historyPath, func(report *bench.Report) error { return output.writeReport(command, report) })
 	}
-	command.AddCommand(newBenchSetupCommand(), newBenchPartCommand(), newBenchAuditCommand(), newBenchMergeCommand(), newBenchFloorCommand())
+	command.AddCommand(newBenchSetupCommand(), newBenchPartCommand(), newBenchSampleCommand(), newBenchAuditCommand(), newBenchMergeCommand(), newBenchFloorCommand())
 	return command
 }
 

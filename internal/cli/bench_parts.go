@@ -106,6 +106,31 @@ func selectPart(run *bench.Run, part, site string) error {
 	return nil
 }
 
+func newBenchSampleCommand() *cobra.Command {
+	var outputPath, machineName, pidDirectory string
+	var startSeconds int64
+	const short = "Beside step 2, on any machine: record where its time goes, until SIGTERM or the drain timeout"
+	command := newBenchStepCommand("sample", short, &benchFlags{}, func(command *cobra.Command, run *bench.Run) error {
+		if machineName == "" {
+			return errors.New("--machine must not be empty")
+		}
+		run.Start = time.Unix(startSeconds, 0)
+		record, err := run.SampleMachine(command.Context(), machineName, pidDirectory)
+		if record == nil {
+			return fmt.Errorf("--pid-dir=%s: %w", pidDirectory, err)
+		}
+		return errors.Join(err, bench.WriteFile(outputPath, record.Write))
+	})
+	addOutputFlag(command, &outputPath)
+	hostname, _ := os.Hostname() // Without one, --machine is required.
+	command.Flags().StringVar(&machineName, "machine", hostname, "name of this machine in the report")
+	command.Flags().StringVar(&pidDirectory, "pid-dir", "", "directory with a file NODE.pid for each node on this machine, and any other NAME.pid for each part")
+	command.Flags().Int64Var(&startSeconds, "start-at", 0, "start of the traffic in Unix seconds, as for the parts")
+	command.MarkFlagsOneRequired("pid-dir")
+	command.MarkFlagsOneRequired("start-at")
+	return command
+}
+
 func newBenchAuditCommand() *cobra.Command {
 	var outputPath string
 	command := newBenchStepCommand("audit", "Step 3 of a split run: audit the pools once every part has ended", &benchFlags{}, func(command *cobra.Command, run *bench.Run) error {
@@ -123,7 +148,7 @@ func newBenchMergeCommand() *cobra.Command {
 	var output reportFlags
 	command := &cobra.Command{
 		Use:   "merge RECORD...",
-		Short: "Step 4 of a split run: check and report the records of all parts and the audit",
+		Short: "Step 4 of a split run: check and report the records of all parts, the audit and any samplers",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) (err error) {
 			records := make([]*bench.Record, len(paths))

@@ -91,21 +91,31 @@ func TestSplitRun(t *testing.T) {
 	checkCommandLine(t, "bench audit"+common+" --output early-audit", false, "")
 	startAt := time.Now().Unix() + 5
 	results := make(chan error)
-	for index, driver := range []string{"http", "client"} {
+	if err := os.WriteFile("parts.pid", fmt.Append(nil, os.Getpid()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	steps := []string{
+		"part --driver http --part 1/2 --output http", "part --driver client --part 2/2 --output client",
+		"sample --machine sender --pid-dir . --drain-timeout 1ms --output samples",
+	}
+	for _, step := range steps {
 		go func() {
 			root := NewRootCommand()
-			root.SetArgs(strings.Fields(fmt.Sprintf("bench part%s --start-at %d --driver %s --part %d/2 --output %s", common, startAt, driver, index+1, driver)))
+			root.SetArgs(strings.Fields(fmt.Sprintf("bench %s%s --start-at %d", step, common, startAt)))
 			root.SetErr(t.Output())
 			results <- root.ExecuteContext(t.Context())
 		}()
 	}
-	for range 2 {
+	for range steps {
 		if err := <-results; err != nil {
 			t.Error(err)
 		}
 	}
 	checkCommandLine(t, "bench audit"+common+" --output audit", false, "")
 	checkCommandLine(t, "bench merge http client audit --json", false, `"passed":true`)
+	checkCommandLine(t, "bench merge http samples client audit --json", false, `"machines":[{"name":"sender","group":"load machines"`)
+	checkCommandLine(t, "bench merge http client audit", false, "shards (9)")
+	checkCommandLine(t, "bench sample"+common+" --start-at 1 --pid-dir missing --output samples", true, "--pid-dir=missing")
 	checkCommandLine(t, "bench merge http audit", true, "site=fra has parts=[1/2]")
 	checkCommandLine(t, "bench merge http client", true, "lack the audit")
 	checkCommandLine(t, "bench merge http client early-audit", true, "before the traffic ended")

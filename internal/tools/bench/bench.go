@@ -114,28 +114,35 @@ func (run *Run) SendPart(ctx context.Context) (*Record, error) {
 	return record, ctx.Err()
 }
 
-// driveTraffic runs the load, the faults and the monitors, and returns once all have ended.
-func (run *Run) driveTraffic(ctx context.Context, record *Record) error {
-	faults := run.listOwnFaults()
+// getStopTime returns the time of the run at which the parts stop waiting for responses.
+func (run *Run) getStopTime() time.Duration {
 	lastEvent := run.Workload.Duration
-	for _, fault := range faults {
+	for _, fault := range run.listOwnFaults() {
 		lastEvent = max(lastEvent, fault.Start+fault.Duration)
 	}
 	for _, stream := range run.Workload.Streams {
 		lastEvent = max(lastEvent, *stream.End+stream.HoldTTL*3/2) // An extension adds half a TTL.
 	}
+	return lastEvent.GetDuration() + loadgen.ExpiryDelay + run.DrainTimeout
+}
+
+// driveTraffic runs the load, the faults and the monitors, and returns once all have ended.
+func (run *Run) driveTraffic(ctx context.Context, record *Record) error {
 	var group sync.WaitGroup
 	var faultErr error
 	monitorCtx, stopMonitors := context.WithCancel(ctx)
-	group.Go(func() { faultErr = run.injectFaults(ctx, faults) })
+	group.Go(func() { faultErr = run.injectFaults(ctx, run.listOwnFaults()) })
 	group.Go(func() { record.Usage = run.monitorUsage(monitorCtx) })
+	if run.Start.IsZero() { // The machines of a split run are sampled by SampleMachine.
+		group.Go(func() { record.Machines = []Machine{run.sampleOwnMachine(monitorCtx, record.Start)} })
+	}
 	group.Go(func() {
 		// The delay lets most attempts of the second finish.
 		for index := 0; run.sleepUntil(monitorCtx, time.Duration(index+1)*time.Second+400*time.Millisecond); index++ {
 			run.Observer.ReportSecond(index, run.generator.CopySecond(index))
 		}
 	})
-	record.Measurements = *run.generator.SendTraffic(lastEvent.GetDuration() + loadgen.ExpiryDelay + run.DrainTimeout)
+	record.Measurements = *run.generator.SendTraffic(run.getStopTime())
 	record.TrafficEnd = time.Now()
 	// Other parts may still have attempts in progress, which the read-back would disturb.
 	run.sleepUntil(ctx, run.Workload.Duration.GetDuration()+500*time.Millisecond)

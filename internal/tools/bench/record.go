@@ -15,6 +15,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/tools/history"
 	"github.com/escrowd/escrowd/internal/tools/loadgen"
 	"github.com/escrowd/escrowd/internal/tools/workload"
@@ -22,12 +23,12 @@ import (
 
 const recordVersion = 2
 
-// Record is the result of one part of a run, or of its audit. Records merge into a Report.
+// Record is the result of one part of a run, of its audit, or of one machine's sampler. Records merge into a Report.
 // gob matches fields by name, so renaming one, at any depth, needs a new recordVersion.
 type Record struct {
 	Version int
 	Header  Header
-	// Start is time 0 of a part, or the time of the audit.
+	// Start is time 0 of a part or a sampler, or the time of the audit.
 	Start time.Time
 	// Problems lists what fails the run apart from the history.
 	Problems []string
@@ -35,6 +36,9 @@ type Record struct {
 	// Audits and AuditDuration, the time of the first pass over all pools, are set only in the audit's record.
 	Audits        []history.Audit
 	AuditDuration time.Duration
+
+	// Machines is set in a sampler's record, and in that of a run that is not split.
+	Machines []Machine
 
 	// The other fields are set only in a part's record.
 	Parts []workload.Part
@@ -54,6 +58,8 @@ type Header struct {
 	WorkloadHash        uint64
 	SiteNames           []string
 	NodeCount           int
+	Shards              map[topology.ShardID]ShardNames
+	SiteByNode          map[string]string
 	// Streams holds the start and the end of each stream.
 	Streams []workload.Range
 	Faults  []FaultReport
@@ -66,6 +72,7 @@ func (run *Run) newRecord() *Record {
 		header.SiteNames = append(header.SiteNames, site.Name)
 		header.NodeCount += len(run.Cluster.ListAddresses(siteIndex))
 	}
+	header.addLayout(run.Cluster.Cluster)
 	for _, stream := range run.Workload.Streams {
 		header.Streams = append(header.Streams, workload.Range{stream.Start, *stream.End})
 	}
@@ -135,10 +142,11 @@ func (run *Run) WriteHistory(output io.Writer) error {
 	return compressor.Close()
 }
 
-// MergeRecords checks and reports a run, given the records of all its parts and of its audit. It
-// modifies the records.
+// MergeRecords checks and reports a run, given the records of all its parts, of its audit and of any
+// samplers. It modifies the records.
 func MergeRecords(records []*Record) (*Report, error) {
 	var merged, audit *Record
+	var samplers []*Record
 	var problems []string
 	for _, record := range records {
 		problems = append(problems, record.Problems...)
@@ -147,6 +155,8 @@ func MergeRecords(records []*Record) (*Report, error) {
 				first.RunID, first.WorkloadHash, record.Header.RunID, record.Header.WorkloadHash)
 		}
 		switch {
+		case record.Summary == nil && len(record.Machines) > 0:
+			samplers = append(samplers, record)
 		case record.Summary == nil:
 			audit = record
 		case merged == nil:
@@ -160,7 +170,7 @@ func MergeRecords(records []*Record) (*Report, error) {
 	if merged == nil {
 		return nil, errors.New("the records must include every part and the audit")
 	}
-	if err := merged.checkCoverage(); err != nil {
+	if err := errors.Join(merged.checkCoverage(), merged.mergeSamplers(samplers)); err != nil {
 		return nil, err
 	}
 	if err := merged.Summary.Merge(summarizeCreations(merged.Ideal, merged.Summary.Options)); err != nil {
@@ -171,6 +181,20 @@ func MergeRecords(records []*Record) (*Report, error) {
 	}
 	merged.Problems = problems
 	return newReport(merged), nil
+}
+
+func (record *Record) mergeSamplers(samplers []*Record) error {
+	for _, sampler := range samplers {
+		machine := sampler.Machines[0]
+		if !sampler.Start.Equal(record.Start) {
+			return fmt.Errorf("the samples of machine=%s have start=%v, but the parts have start=%v", machine.Name, sampler.Start, record.Start)
+		}
+		if slices.ContainsFunc(record.Machines, func(other Machine) bool { return other.Name == machine.Name }) {
+			return fmt.Errorf("two records have the samples of machine=%s", machine.Name)
+		}
+		record.Machines = append(record.Machines, machine)
+	}
+	return nil
 }
 
 // mergeAudit leaves every pool's audit incomplete if it fails.

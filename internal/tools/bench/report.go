@@ -49,6 +49,7 @@ type Report struct {
 	CutSales       workload.CutSales `json:"during_cuts"`
 	Audit          AuditReport       `json:"audit"`
 	Cost           CostReport        `json:"cost"`
+	Time           TimeReport        `json:"time"`
 	GeneratorLag   Waits             `json:"generator_lag"`
 	FloorRoundTrip Waits             `json:"floor_round_trip"`
 	FloorFsync     Waits             `json:"floor_fsync"`
@@ -228,6 +229,7 @@ func newReport(record *Record) *Report {
 	report.WorstSeconds = findWorstSeconds(report.Seconds, header.Streams)
 	report.addCost(record.Usage)
 	report.Cost.ProxyCPUMicroseconds = divideOrZero(float64(measurements.ProxyCPUTime.Microseconds()), float64(report.AnswerCount))
+	report.Time = newTimeReport(record)
 	report.addSeats(record)
 	report.addAudits(record.Audits)
 	report.Audit.Duration = convertWait(record.AuditDuration)

@@ -34,6 +34,9 @@ func (report *Report) WriteSummary(output io.Writer) error {
 	if cost.ProxyCPUMicroseconds > 0 {
 		fmt.Fprintf(&line, " proxy_cpu_us=%.0f", cost.ProxyCPUMicroseconds)
 	}
+	times := &report.Time
+	fmt.Fprintf(&line, " half_done_s=%s p90_done_s=%s all_done_s=%s limit_s=%s",
+		formatSeconds(times.Responses.Half), formatSeconds(times.Responses.P90), formatSeconds(times.Responses.Last), formatSeconds(times.Limit.Last))
 	_, err := fmt.Fprintln(output, &line)
 	return err
 }

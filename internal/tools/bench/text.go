@@ -82,6 +82,9 @@ func (report *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(output, "Availability reads: %d failed and %d were incomplete, of %d\n", report.Reads.UnansweredCount, report.IncompleteReadCount, report.Reads.Count)
 	}
 	report.writeCost(output)
+	if err := report.Time.writeText(output); err != nil {
+		return err
+	}
 	return report.WriteVerdict(output)
 }
 

@@ -43,6 +43,8 @@ type Measurements struct {
 	Pools    []PoolMeasurements
 	CutSales workload.CutSales
 	Reads    ReadMeasurements
+	// Completion omits the availability reads.
+	Completion Completion
 	// ProxyCPUTime is that of the proxy driver's processes.
 	ProxyCPUTime time.Duration
 }
@@ -216,6 +218,7 @@ func (measurements *Measurements) Merge(other *Measurements) {
 	measurements.Lag.Merge(&other.Lag)
 	measurements.CutSales.Merge(other.CutSales)
 	measurements.Reads.merge(&other.Reads)
+	measurements.Completion.merge(&other.Completion)
 	measurements.ProxyCPUTime += other.ProxyCPUTime
 	for index, added := range other.Streams {
 		stream := getElement(&measurements.Streams, index)

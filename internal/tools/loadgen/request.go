@@ -53,6 +53,8 @@ type request struct {
 	isDuplicate  bool
 	site         uint8
 	scheduledAt  time.Duration
+	// earlierWaits is the sum of the waits of the attempt's requests that this one follows.
+	earlierWaits time.Duration
 
 	mutex sync.Mutex
 	// timer starts the next try, after a try timeout or a backoff.
@@ -92,12 +94,13 @@ func (generator *Generator) runTry(request *request) {
 		return
 	}
 	defer generator.tries.Done()
-	var reason string
+	var reason, id string
 	startedAt := generator.GetElapsed()
 	if generator.ctx.Err() == nil {
 		next := try{request.attempt, "", request.site, request.firstNodeIndex + tryIndex, &request.awaitedNode, request.unresponsiveNode.Load()}
 		if reason = generator.ensureID(request.attemptIndex, next); reason == "" {
-			next.id = generator.getID(request.attemptIndex)
+			id = generator.getID(request.attemptIndex)
+			next.id = id
 			call.Start = generator.GetElapsed()
 			reason = generator.driver.send(generator.ctx, next, &call)
 		}
@@ -108,11 +111,15 @@ func (generator *Generator) runTry(request *request) {
 	}
 	isStopped := generator.ctx.Err() != nil
 	isFinished, needsQueue := generator.endTry(request, tryIndex, reason, isStopped)
+	var home homeShard
+	if isFinished {
+		home = generator.findHomeShard(request, id)
+	}
 
 	queue := &generator.endedTries[request.attemptIndex%len(generator.endedTries)]
 	queue.Lock()
 	defer queue.Unlock()
-	queue.tries = append(queue.tries, endedTry{request, call, reason, startedAt, tryIndex == 0, isStopped, isFinished, needsQueue})
+	queue.tries = append(queue.tries, endedTry{request, call, reason, home, startedAt, tryIndex == 0, isStopped, isFinished, needsQueue})
 }
 
 // endedTry is what a try leaves for the dispatcher. Thousands of tries that took Generator.mutex themselves would form a
@@ -121,6 +128,7 @@ type endedTry struct {
 	request                                    *request
 	call                                       history.Call
 	reason                                     string
+	home                                       homeShard
 	startedAt                                  time.Duration
 	isFirst, isStopped, isFinished, needsQueue bool
 }
@@ -156,14 +164,19 @@ func (generator *Generator) measureTry(ended *endedTry) {
 		generator.resumeBacklog(request.site, 2)
 	}
 	if ended.isFinished {
+		generator.measurements.Completion.addRequest(request, ended.home, ended.call.End, isRefusalOrFinal(&ended.call))
 		generator.finishRequest(request, &ended.call)
 	}
+}
+
+func (generator *Generator) needsAdaptiveID(attempt *workload.Attempt) bool {
+	return generator.config.IDKind == IDsAdaptive && !attempt.HasBareID
 }
 
 // ensureID obtains the attempt's adaptive id, if it needs one. Concurrent tries all use the first to arrive.
 func (generator *Generator) ensureID(attemptIndex int, try try) (reason string) {
 	stored := &generator.ids[attemptIndex]
-	if generator.config.IDKind != IDsAdaptive || try.attempt.HasBareID || stored.Load() != nil {
+	if !generator.needsAdaptiveID(try.attempt) || stored.Load() != nil {
 		return ""
 	}
 	try.site = try.attempt.Site // A duplicate may be sent to another site.
@@ -304,5 +317,8 @@ func (generator *Generator) finishRequest(finished *request, response *history.C
 		delay = attempt.TTL + ExpiryDelay
 	}
 	generator.hasFollowUp[finished.attemptIndex] = true
-	generator.scheduleRequest(&request{attempt: attempt, attemptIndex: finished.attemptIndex, site: attempt.Site, operation: operation, scheduledAt: response.End + delay})
+	generator.scheduleRequest(&request{
+		attempt: attempt, attemptIndex: finished.attemptIndex, site: attempt.Site, operation: operation,
+		scheduledAt: response.End + delay, earlierWaits: finished.earlierWaits + response.End - finished.scheduledAt,
+	})
 }
