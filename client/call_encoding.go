@@ -26,9 +26,13 @@ const (
 )
 
 func (call *itemCall) encodeGrant(request *GrantRequest) *itemCall {
+	anyOf := request.AnyOf
+	if len(anyOf) == 0 { // The encoder omits only a nil list.
+		anyOf = nil
+	}
 	return call.encodeCall(&callframe.Call{
 		Operation: operationGrant, ID: request.ID, Pool: request.Pool, Quantity: request.Quantity, TTLMillis: convertTTL(request.TTL),
-		Items: convertItems(request.Items), AnyOf: request.AnyOf, MinQuantity: request.MinQuantity,
+		Items: convertItems(request.Items), AnyOf: anyOf, MinQuantity: request.MinQuantity,
 		Reference: request.Reference, Channel: request.Channel, Durability: convertDurability(request.Durability),
 	})
 }

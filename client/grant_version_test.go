@@ -21,7 +21,7 @@ func TestResultsHaveTheGrantVersionOnStreamsAndBatches(t *testing.T) {
 	})
 	for _, supportsUpgrade := range []bool{true, false} {
 		connected, ctx := startBalancer(t, fixture, supportsUpgrade).connectClient(t), makeContext(t)
-		granted, _ := connected.Grant(ctx, client.GrantRequest{ID: "a", Pool: "show", Quantity: 1})
+		granted, _ := connected.Grant(ctx, client.GrantRequest{ID: "a", Pool: "show", Quantity: 1, AnyOf: []string{}})
 		read, _ := connected.GetGrant(ctx, "a")
 		release, _ := connected.Release(ctx, client.ReleaseRequest{GrantID: "a"})
 		if granted.Version != version || read.Version != version || release.Version != version {
