@@ -113,7 +113,7 @@ func newReadBackCommand() *cobra.Command {
 }
 
 func newCheckCommand() *cobra.Command {
-	var options check.Options
+	options := check.Options{HasVersions: true}
 	command := &cobra.Command{Use: "check RECORD...", Short: "Merge records, and check them against the promises", Args: cobra.MinimumNArgs(1)}
 	command.RunE = func(_ *cobra.Command, paths []string) error {
 		if options.ClockTolerance < 0 {

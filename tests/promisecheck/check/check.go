@@ -36,6 +36,7 @@ const (
 	SaleWindow        Promise = "a pool sells only while open"
 	Deletion          Promise = "a pool is deleted exactly as requested"
 	Feed              Promise = "the feed has every change once"
+	Versions          Promise = "each change raises the grant's version"
 	OrderHistory      Promise = "a tour order has one valid history"
 )
 
@@ -48,6 +49,8 @@ type Options struct {
 	ClockTolerance time.Duration
 	// IsPartial accepts a record that ends before its read-back.
 	IsPartial bool
+	// HasVersions is set unless the record is from a release without grant versions.
+	HasVersions bool
 }
 
 // Report is the result of a check.
@@ -77,6 +80,8 @@ type checker struct {
 	// grantItems holds the items of one request for each id. All requests for an id must name the same pools.
 	grantItems map[string]record.Items
 	pools      map[string]*poolHistory
+	// idCalls holds the calls on each grant id, without the responses that a deletion or a loss explains.
+	idCalls map[string]callList
 	// tour holds the pools and ids that grants, grantItems and pools omit.
 	tour *tour
 }
@@ -109,6 +114,7 @@ func VerifyRecord(input record.Record, options Options) Report {
 		checker.checkExports(pool)
 	}
 	checker.checkTour()
+	checker.checkVersions()
 	checker.checkMissingPools()
 	checker.checkLists()
 	checker.checkStaleness()

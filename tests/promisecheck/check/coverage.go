@@ -19,7 +19,8 @@ func (checker *checker) countCoverage() {
 			coverage["choice/"+result]++
 		case !request.Items.IsEmpty():
 			coverage["cart/"+result]++
-		case request.Operation == record.Amend, request.Operation == record.Extend, request.Operation == record.CancelIfHeld, request.Operation == record.ClosePool, result == "pool_closed":
+		case request.Operation == record.Amend, request.Operation == record.Extend, request.Operation == record.CancelIfHeld, request.Operation == record.ClosePool,
+			request.Operation == record.ReuseID, result == "pool_closed":
 			coverage[string(request.Operation)+"/"+result]++
 		}
 	}

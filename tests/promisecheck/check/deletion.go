@@ -67,10 +67,10 @@ func (call *call) showsLivePool() bool {
 	return outcome == "granted" || outcome == "sold_out" || call.GrantID == "" && call.Operation != record.DeletePool && call.IsSuccess()
 }
 
-// mayShowDeletion reports whether the response may be a consequence of the deletion of its pools, which also frees their ids.
+// mayShowDeletion reports whether the response may be a consequence of the deletion of its pools, after which their ids have no grant.
 func (checker *checker) mayShowDeletion(call *call) bool {
 	isPoolRead := call.GrantID == "" && call.Operation.IsRead() // Some of its shards may have deleted the pool.
-	return call.Operation != record.DeletePool && (isPoolRead || !call.showsLivePool()) && call.End >= checker.getLastDeletionStart(call)
+	return call.Operation != record.DeletePool && call.body.Code != "id_conflict" && (isPoolRead || !call.showsLivePool()) && call.End >= checker.getLastDeletionStart(call)
 }
 
 // discardResponse returns an undecided copy of a call. Only the checks of missing pools and of progress see the original.

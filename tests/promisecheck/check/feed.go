@@ -74,6 +74,7 @@ func (checker *checker) checkFeeds() {
 			events[subject] = append(events[subject], sequence...)
 		}
 	}
+	checker.checkEventVersions(events)
 	checker.checkTourEvents(events)
 	maps.DeleteFunc(events, func(_ feedSubject, sequence []record.FeedEvent) bool {
 		return checker.tour.pools[sequence[0].Pool] != nil

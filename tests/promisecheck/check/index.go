@@ -15,6 +15,7 @@ func (checker *checker) indexRecord(input record.Record) {
 	checker.grants = map[string][]*grantHistory{}
 	checker.grantItems = map[string]record.Items{}
 	checker.pools = map[string]*poolHistory{}
+	checker.idCalls = map[string]callList{}
 	checker.tour = newTour(input.Calls)
 	checker.openAttempts = sumOpenAttempts(input.Calls)
 	for _, event := range input.Events {
@@ -49,6 +50,9 @@ func (checker *checker) indexRecord(input record.Record) {
 		isKeylessDeletion := call.Operation == record.DeletePool && call.ID == "" // Its success is repeated as 404.
 		if !call.Operation.IsRead() && call.Operation != record.CreatePool && !isKeylessDeletion {
 			checker.writes[call.Request] = append(checker.writes[call.Request], call)
+		}
+		if call.GrantID != "" {
+			checker.idCalls[call.GrantID] = append(checker.idCalls[call.GrantID], call)
 		}
 		if checker.tour.hasCall(call) {
 			checker.tour.addCall(call)
@@ -119,6 +123,7 @@ func convertExportToReads(export *call) callList {
 	var reads callList
 	for _, line := range export.exportLines {
 		read := &call{Call: export.Call, body: line}
+		read.GrantVersion, read.body.Version = line.Version, 0
 		encoded, _ := json.Marshal(line)
 		read.Request, read.Driver, read.Body = record.Request{Operation: record.GetGrant, GrantID: line.ID}, "export", string(encoded)
 		reads = append(reads, read)

@@ -23,6 +23,7 @@ var decidedResponses = map[record.Operation][]string{
 	record.ReadFeed:     {"200"},
 	record.Adjust:       {"201", "409 sold_out"},
 	record.Grant:        {"201", "409 sold_out", "409 cancelled", "422 id_conflict", "423 pool_closed"},
+	record.ReuseID:      {"422 id_conflict"},
 	record.Confirm:      {"200", "404 grant_not_found", "409 expired", "409 released", "409 cancelled", "409 sold_out"},
 	record.Release:      {"200", "404 grant_not_found", "422 release_exceeds_grant"},
 	record.Cancel:       {"200"},

@@ -44,7 +44,7 @@ func StartDev(ctx context.Context, binary, directory string, brokerCount int) (*
 	}
 	dev := &Dev{ctx: ctx, binary: binary, directory: directory, ports: ports, isKilled: map[string]bool{}}
 	dev.supervisor, err = startProcess(directory+".log", binary,
-		"dev", "--dir", directory, "--sites", "3", "--brokers", fmt.Sprint(brokerCount), "--rtt", "40ms", "--base-port", ports.basePort, "--event-retention", "0s")
+		"dev", "--dir", directory, "--sites", "3", "--brokers", fmt.Sprint(brokerCount), "--rtt", "40ms", "--base-port", ports.basePort)
 	if err != nil {
 		return nil, errors.Join(err, ports.lock.Close())
 	}

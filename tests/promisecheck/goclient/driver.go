@@ -70,7 +70,7 @@ var senders = map[record.Operation]func(context.Context, *client.Client, record.
 		for index := range grant.Items {
 			grant.Items[index].Remaining = 0
 		}
-		response := encodeResponse(http.StatusCreated, convertGrant(grant), grant.Replayed, err)
+		response := encodeResponse(http.StatusCreated, convertGrant(grant), grant.Version, grant.Replayed, err)
 		response.GrantState = string(grant.CurrentState)
 		return response
 	},
@@ -79,7 +79,7 @@ var senders = map[record.Operation]func(context.Context, *client.Client, record.
 			GrantID: request.GrantID, ID: request.ID, Pool: request.Pool, Quantity: request.Quantity, All: request.Quantity == 0,
 			Durability: client.Durability(request.Durability),
 		})
-		return encodeResponse(http.StatusOK, record.Body{Released: release.Released, Remaining: release.Remaining}, release.Replayed, err)
+		return encodeResponse(http.StatusOK, record.Body{Released: release.Released, Remaining: release.Remaining}, release.Version, release.Replayed, err)
 	},
 	record.Confirm: func(ctx context.Context, escrow *client.Client, request record.Request) record.Response {
 		return encodeGrant(escrow.ConfirmWithDurability(ctx, request.GrantID, client.Durability(request.Durability)))
@@ -124,16 +124,16 @@ func convertGrant(grant client.Grant) record.Body {
 }
 
 func encodeGrant(grant client.Grant, err error) record.Response {
-	response := encodeResponse(http.StatusOK, convertGrant(grant), grant.Replayed, err)
+	response := encodeResponse(http.StatusOK, convertGrant(grant), grant.Version, grant.Replayed, err)
 	response.GrantState = string(grant.CurrentState)
 	return response
 }
 
-func encodeResponse(status int, body record.Body, isReplayed bool, err error) record.Response {
+func encodeResponse(status int, body record.Body, version uint64, isReplayed bool, err error) record.Response {
 	var detail string
 	if problem, isProblem := errors.AsType[*client.Error](err); isProblem {
 		status, body, isReplayed = problem.Status, record.Body{Code: problem.Code, Reason: problem.Reason, Pool: problem.Pool}, problem.Replayed
-		detail = problem.Detail
+		detail, version = problem.Detail, problem.GrantVersion
 	} else if err != nil {
 		return record.Response{Error: err.Error()}
 	}
@@ -141,5 +141,5 @@ func encodeResponse(status int, body record.Body, isReplayed bool, err error) re
 		record.Body
 		Detail string `json:"detail,omitzero"`
 	}{body, detail})
-	return record.Response{Status: status, Body: string(encoded), IsReplayed: isReplayed, IsReencoded: true}
+	return record.Response{Status: status, Body: string(encoded), IsReplayed: isReplayed, GrantVersion: version, IsReencoded: true}
 }

@@ -26,6 +26,7 @@ type FeedEvent struct {
 	Reference     string    `json:"reference"`
 	Channel       string    `json:"channel"`
 	PreviousState string    `json:"previous_state"`
+	Version       uint64    `json:"version"`
 }
 
 // ParsePage decodes a response body.

@@ -33,6 +33,8 @@ const (
 	ReadFeed     Operation = "read_feed"
 	Amend        Operation = "amend"
 	Schedule     Operation = "schedule"
+	// ReuseID is a grant whose id, Request.ID, belongs to an order of a deleted pool.
+	ReuseID Operation = "reuse_id"
 )
 
 // IsRead reports whether the operation changes nothing.
@@ -98,6 +100,8 @@ type Response struct {
 	IsReplayed bool   `json:"replayed,omitempty"`
 	// GrantState is the header Escrowd-Grant-State.
 	GrantState string `json:"grant_state,omitempty"`
+	// GrantVersion is the header Escrowd-Grant-Version, or 0.
+	GrantVersion uint64 `json:"grant_version,omitempty"`
 	// IsReencoded is set if the driver rebuilt Body, whose bytes are then not the server's.
 	IsReencoded bool   `json:"reencoded,omitempty"`
 	Error       string `json:"error,omitempty"`
@@ -134,6 +138,8 @@ type Body struct {
 	Items     Items     `json:"items,omitzero"`
 	Name      string    `json:"name,omitzero"`
 	Open      bool      `json:"open,omitzero"`
+	// Version is that of an export line.
+	Version uint64 `json:"version,omitzero"`
 
 	UnverifiedExcess int64     `json:"unverified_excess,omitzero"`
 	AvailableAtSites MemberSum `json:"available_by_site,omitzero"`

@@ -83,7 +83,7 @@ func (scenario Scenario) Execute(ctx context.Context, directory string, options 
 	run.releaseResources()
 
 	result := run.recorder.GetRecord()
-	report := check.VerifyRecord(result, check.Options{ProgressTimeout: options.ProgressTimeout, IsPartial: run.err != nil})
+	report := check.VerifyRecord(result, check.Options{ProgressTimeout: options.ProgressTimeout, IsPartial: run.err != nil, HasVersions: true})
 	return report, errors.Join(run.err, result.WriteFile(filepath.Join(directory, "record.jsonl")))
 }
 
@@ -107,7 +107,7 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 	} else {
 		var initFlags []string
 		if !scenario.IsUpgrade { // Earlier releases lack the flag.
-			initFlags = []string{"--event-retention", "0s"} // A deletion then starts compaction at once.
+			initFlags = []string{"--event-retention", "0s"} // It counts as minEventRetention.
 		}
 		run.deployment, err = cluster.CreateDeployment(run.ctx, binary, directory, scenario.sites, initFlags...)
 		run.requireSuccess(err)
@@ -172,7 +172,7 @@ func (run *run) startLoad() {
 	var err error
 	run.load, err = run.client.StartLoad(run.ctx, traffic.Workload{
 		PoolPrefix: "load", OrdersPerSecond: run.options.OrdersPerSecond, Seed: run.options.Seed, Timeout: run.getRequestTimeout(),
-		IsBasic: run.isOnOldBinary, HasRemoteWrites: run.hasRemoteWrites, KeepsTourPools: run.isUpgrade,
+		IsBasic: run.isOnOldBinary, HasRemoteWrites: run.hasRemoteWrites, ReusesIDs: !run.isUpgrade, KeepsTourPools: run.isUpgrade,
 	})
 	run.requireSuccess(err)
 	run.sleepFor(time.Second)

@@ -17,6 +17,9 @@ const (
 	streamDriverIndex = 3
 )
 
+// minEventRetention is the least time from a deletion to its compaction.
+const minEventRetention = 10 * time.Minute
+
 // sendShardBurst sends requestCount new grants to fra at once, one attempt each, for the pools in turn.
 func (run *run) sendShardBurst(requestCount int, pools ...string) (grantedCount, overloadedCount int64) {
 	run.logAction("send %d grants for %v", requestCount, pools)
@@ -58,37 +61,44 @@ func overloadShard(run *run) {
 }
 
 // compactDeletedPools deletes pools whose records alternate with those of a live one. Nodes crash just after the first
-// deletion, and a wiped and a restored disk later catch up from compacted logs.
+// is freed, and a wiped and a restored disk later catch up from compacted logs.
 func compactDeletedPools(run *run) {
 	pools := []string{"live", "deleted-1", "deleted-2", "deleted-2"}
 	for _, pool := range pools {
 		run.createPool(pool, 2000)
 	}
-	run.startLoad()
 	for range 10 {
 		run.sendShardBurst(1000, pools...)
 	}
 	run.backUpRunningNodes("fra-1")
 	run.deletePool("deleted-1")
+	freedAt := time.Now().Add(minEventRetention)
+	run.sleepFor(time.Minute) // It outlasts the crashes.
+	run.deletePool("deleted-2")
+	run.sleepFor(time.Until(freedAt) - 2*time.Second)
+	run.startLoad()
+	run.sleepFor(time.Until(freedAt))
 	for _, delay := range []time.Duration{0, 100 * time.Millisecond, time.Second} {
 		run.sleepFor(delay)
 		run.killNodes(initialVoters...)
 		run.expectRecovery()
 	}
 
+	run.stopLoad()
+	run.sleepFor(time.Until(freedAt.Add(55 * time.Second)))
 	recordCounts := map[string]float64{}
 	run.waitForNodes(initialVoters, func(nodeURL string) (err error) {
 		recordCounts[nodeURL], err = run.statusDriver.GetMetric(run.ctx, nodeURL, "escrowd_records")
 		return err
 	})
-	run.deletePool("deleted-2")
 	run.waitForNodes(initialVoters, func(nodeURL string) error {
 		recordCount, err := run.statusDriver.GetMetric(run.ctx, nodeURL, "escrowd_records")
 		if err == nil && recordCount >= recordCounts[nodeURL] {
-			return fmt.Errorf("escrowd_records=%v, expected fewer than the %v before the deletion", recordCount, recordCounts[nodeURL])
+			return fmt.Errorf("escrowd_records=%v, expected fewer than the %v before the pool was freed", recordCount, recordCounts[nodeURL])
 		}
 		return err
 	})
+	run.startLoad()
 	for _, replaceDisks := range []func(...string){run.restoreDisks, run.wipeDisks} {
 		run.powerOffNodes(run.listNodes(running)...)
 		replaceDisks("fra-1")

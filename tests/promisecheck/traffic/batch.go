@@ -29,14 +29,15 @@ type batchItem struct {
 }
 
 type itemResult struct {
-	Status     int
-	Replayed   bool
-	GrantState string `json:"grant_state"`
-	Body       json.RawMessage
+	Status       int
+	Replayed     bool
+	GrantState   string `json:"grant_state"`
+	GrantVersion uint64 `json:"grant_version"`
+	Body         json.RawMessage
 }
 
 func (result itemResult) getResponse() record.Response {
-	return record.Response{Status: result.Status, Body: string(result.Body), IsReplayed: result.Replayed, GrantState: result.GrantState}
+	return record.Response{Status: result.Status, Body: string(result.Body), IsReplayed: result.Replayed, GrantState: result.GrantState, GrantVersion: result.GrantVersion}
 }
 
 // NewBatchDriver returns a driver with its own connections.

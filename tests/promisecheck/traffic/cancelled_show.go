@@ -56,7 +56,7 @@ func cancelShow(makeOrder func() *order, replacement, otherOption string) {
 	release.Pool = show
 	writes := []record.Request{moved.grant, release, makeAmendment("extra", record.Item{Pool: show, Quantity: 1}), makeExchange("move", show, replacement, 4)}
 	for _, write := range writes {
-		if !moved.sendRequest(write).IsSuccess() { // The deletion would free the id.
+		if !moved.sendRequest(write).IsSuccess() { // The deletion would end the order.
 			return
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"reflect"
+	"strconv"
 	"strings"
 	"time"
 
@@ -105,6 +106,8 @@ func encodeRequest(request record.Request) (method, path string, body *requestBo
 			ID: request.GrantID, Pool: request.Pool, Quantity: request.Quantity, TTLMillis: request.TTLMillis, Items: ShuffleItems(request),
 			AnyOf: request.ListOptions(), MinQuantity: request.MinQuantity, Channel: request.Channel, Reference: request.Reference, Durability: request.Durability,
 		}
+	case record.ReuseID:
+		return http.MethodPost, "/v1/grants", &requestBody{ID: request.ID, Pool: request.Pool, Quantity: request.Quantity}
 	case record.Amend:
 		body = &requestBody{ID: request.ID, IfState: request.IfState, Durability: request.Durability}
 		body.Add, body.Remove = request.SplitChanges()
@@ -184,11 +187,13 @@ func (driver *HTTPDriver) sendHTTPWithHeader(ctx context.Context, method, addres
 	if err != nil {
 		return record.Response{Error: err.Error()}
 	}
+	version, _ := strconv.ParseUint(response.Header.Get("Escrowd-Grant-Version"), 10, 64) // The checks report a missing one.
 	return record.Response{
 		Status: response.StatusCode,
 		// A body inside a batch result has no final newline.
-		Body:       strings.TrimSuffix(string(content), "\n"),
-		IsReplayed: response.Header.Get("Idempotent-Replayed") == "true",
-		GrantState: response.Header.Get("Escrowd-Grant-State"),
+		Body:         strings.TrimSuffix(string(content), "\n"),
+		IsReplayed:   response.Header.Get("Idempotent-Replayed") == "true",
+		GrantState:   response.Header.Get("Escrowd-Grant-State"),
+		GrantVersion: version,
 	}
 }

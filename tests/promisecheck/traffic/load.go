@@ -29,6 +29,8 @@ type Workload struct {
 	IsBasic bool
 	// HasRemoteWrites makes some grants, confirms and releases remotely durable.
 	HasRemoteWrites bool
+	// ReusesIDs sends grants with the ids of deleted pools, which earlier releases accept.
+	ReusesIDs bool
 	// KeepsTourPools omits the deletion of tour pools, after which cluster version 8 can execute an order's calls again.
 	KeepsTourPools bool
 }

@@ -26,7 +26,7 @@ func (load *Load) makeSale(limit int64) record.Request {
 }
 
 // runSales lets the pool open, closes and reopens it, and replaces it with a new one, until the arrivals end.
-// It deletes every second pool while its orders are still in progress, so that the nodes compact their logs.
+// It deletes every second pool while its orders are still in progress.
 func (load *Load) runSales(ctx context.Context, pool *loadPool, random *rand.Rand) {
 	sendRequest := func(request record.Request) record.Response {
 		return load.sendRequest(ctx, load.client.GetRoute(random.Int()), request)
@@ -47,8 +47,23 @@ func (load *Load) runSales(ctx context.Context, pool *loadPool, random *rand.Ran
 		pool.name.Store(next.Pool)
 		if saleIndex%2 == 1 {
 			sendRequest(record.Request{Operation: record.ClosePool, Pool: name, ID: "end"})
-		} else if sendRequest(record.Request{Operation: record.DeletePool, ID: "delete", Pool: name}).Status == http.StatusConflict {
-			sendRequest(record.Request{Operation: record.DeletePool, ID: "delete", Pool: name, IsForced: true})
+		} else {
+			load.deleteSale(name, next.Pool, sendRequest, load.client.NewID(load.client.GetRoute(random.Int()).Endpoint.Site))
 		}
+	}
+}
+
+// deleteSale gives id an order in the pool, deletes that, and then requests units of nextPool with the same id.
+func (load *Load) deleteSale(pool, nextPool string, sendRequest func(record.Request) record.Response, id string) {
+	cancel := record.Request{Operation: record.Cancel, GrantID: id}
+	sendRequest(record.Request{Operation: record.Grant, GrantID: id, Pool: pool, Quantity: 1})
+	outcome := getBody(sendRequest(cancel)).Outcome
+	if sendRequest(record.Request{Operation: record.DeletePool, ID: "delete", Pool: pool}).Status == http.StatusConflict {
+		sendRequest(record.Request{Operation: record.DeletePool, ID: "delete", Pool: pool, IsForced: true})
+	}
+	if load.workload.ReusesIDs && (outcome == "granted" || outcome == "sold_out") {
+		sendRequest(record.Request{Operation: record.ReuseID, ID: id, Pool: nextPool, Quantity: 1})
+		sendRequest(cancel)
+		sendRequest(record.Request{Operation: record.ReuseID, ID: id, Pool: nextPool, Quantity: 2})
 	}
 }
