@@ -5,9 +5,10 @@
  *
  * Member M and origin A are in one site. B and C are the brokers of two others, and N is a member
  * that holds a bound. The bounds select the streams between them. A stream's promise is a floor,
- * or a negated bound, so lowering it is the dangerous direction for both.
+ * or a negated bound, so lowering it is the dangerous direction for both. HAS_HANDOFF and HAS_HOLDS
+ * add rules that are specified but not built.
  *
- * streams_sessions.pml justifies the ordered streams and the single sender per shard, and
+ * streams_sessions.pml justifies the ordered streams and the instant change of leader, and
  * streams_clocks.pml the shared clock. Timers count down, so runs have any length. The reverse
  * direction of a stream takes no time, which gives the longest leases and the earliest acks.
  */
@@ -16,26 +17,29 @@ mtype = {
   correct_site,                        /* SITE */
   correct_member,                      /* MEMBER */
   correct_bound,                       /* BOUND */
+  correct_origin,                      /* ORIGIN */
   correct_chain,                       /* CHAIN */
-  correct_handoff,                     /* HANDOFF */
-  correct_handoff_home,                /* HANDOFF_HOME */
+  correct_handoff,                     /* LARGE_HANDOFF */
+  correct_handoff_home,                /* LARGE_HANDOFF_HOME */
+  correct_origin_with_holder_rows,     /* LARGE_ORIGIN */
   correct_delayed_site,                /* LARGE_SITE */
   correct_member_with_two_units,       /* LARGE_TWO_UNITS */
   correct_delayed_member,              /* LARGE_MEMBER */
   correct_delayed_bound,               /* LARGE_BOUND */
-  correct_delayed_handoff,             /* LARGE_HANDOFF */
+  correct_delayed_handoff,             /* LARGE_DELAYED_HANDOFF */
   correct_handoff_with_bound,          /* LARGE_HANDOFF_BOUND */
   bug_return_ignores_floor,            /* BROKERS */
   bug_return_before_stable,            /* BROKERS */
   bug_echo_overtakes_record,           /* BROKERS */
-  bug_incomplete_packet_acknowledged,  /* BROKERS */
   bug_ack_of_earlier_packet_counts,    /* BROKERS */
   bug_skipped_record_discarded,        /* BROKERS */
   bug_new_session_keeps_views,         /* BROKERS */
   bug_reset_forgets_heard_time,        /* BROKERS */
   bug_reset_forgets_holder,            /* BROKERS */
   bug_lowering_not_inherited,          /* BROKERS */
-  bug_unknown_holder_skipped,          /* BROKERS */
+  bug_lease_before_holder_commit,      /* BROKERS */
+  bug_holder_removed_before_stable,    /* BROKERS */
+  bug_packet_without_lease_keeps_it,   /* BROKERS */
   bug_missing_origin_floor_is_limit,   /* BROKERS */
   bug_expired_floor_used,              /* BROKERS */
   bug_floor_of_uncommitted_count,      /* SITE */
@@ -53,18 +57,19 @@ mtype = {
   bug_bound_outlives_floor,            /* BOUND */
   bug_bound_lease_is_maximum,          /* BOUND */
   bug_incomplete_packet_keeps_lease,   /* BOUND */
-  bug_answer_before_applied,           /* HANDOFF */
-  bug_early_answer_before_stable,      /* HANDOFF */
-  bug_new_leader_forgets_handed,       /* HANDOFF */
-  bug_handed_ignores_floor,            /* HANDOFF */
-  bug_handoff_to_added_site,           /* HANDOFF */
-  bug_missing_broker_floor_is_zero,    /* HANDOFF */
-  bug_own_bound_counts_answered,       /* HANDOFF_HOME */
+  bug_expired_input_not_revoked,       /* ORIGIN */
+  bug_answer_before_applied,           /* LARGE_HANDOFF */
+  bug_early_answer_before_stable,      /* LARGE_HANDOFF */
+  bug_new_leader_forgets_handed,       /* LARGE_HANDOFF */
+  bug_handed_ignores_floor,            /* LARGE_HANDOFF */
+  bug_handoff_to_added_site,           /* LARGE_HANDOFF */
+  bug_missing_broker_floor_is_zero,    /* LARGE_HANDOFF */
+  bug_own_bound_counts_answered,       /* LARGE_HANDOFF_HOME */
   reach_refusal_after_raise,           /* BROKERS */
   reach_return_by_acks,                /* MEMBER */
   reach_refusal_by_member,             /* BOUND */
-  reach_refusal_with_negative_floor,   /* HANDOFF */
-  reach_early_answer                   /* HANDOFF */
+  reach_refusal_with_negative_floor,   /* LARGE_HANDOFF */
+  reach_early_answer                   /* LARGE_HANDOFF */
 };
 #include "variant.h"
 
@@ -89,6 +94,7 @@ mtype = {
 #define SELLERS (BIT(A) | BIT(B))
 #define MAX_LIMIT 2
 #define HAS_SLOW_COMMITS 1
+#define HAS_HOLDER_ROWS 1
 #elif defined(SITE) || defined(LARGE_SITE)
 #define STREAMS 2
 #define SOURCES { M, A }
@@ -115,6 +121,17 @@ mtype = {
 #define SELLERS (BIT(M) | BIT(A))
 #define MAX_LIMIT 2
 #define HAS_SLOW_COMMITS 1
+#define HAS_HOLDER_ROWS 1
+#elif defined(ORIGIN) || defined(LARGE_ORIGIN)
+#define STREAMS 2
+#define SOURCES { B, A }
+#define TARGETS { A, N }
+#define BROKER_COUNT 2
+#define SELLER B
+#define SELLERS BIT(B)
+#ifdef LARGE_ORIGIN
+#define HAS_HOLDER_ROWS 1
+#endif
 #elif defined(BOUND) || defined(LARGE_BOUND)
 #define STREAMS 2
 #define SOURCES { A, B }
@@ -129,7 +146,7 @@ mtype = {
 #define BROKER_COUNT 2
 #define SELLER M
 #define SELLERS BIT(M)
-#elif defined(HANDOFF) || defined(LARGE_HANDOFF)
+#elif defined(LARGE_HANDOFF) || defined(LARGE_DELAYED_HANDOFF)
 #define STREAMS 2
 #define SOURCES { A, B }
 #define TARGETS { C, C }
@@ -137,7 +154,7 @@ mtype = {
 #define SELLER A
 #define SELLERS BIT(B)
 #define HAS_HANDOFF 1
-#elif defined(HANDOFF_HOME)
+#elif defined(LARGE_HANDOFF_HOME)
 #define STREAMS 2
 #define SOURCES { A, B }
 #define TARGETS { B, A }
@@ -163,10 +180,11 @@ mtype = {
 #define MAX_LIMIT 2
 #define HAS_SLOW_COMMITS 1
 #define HAS_HOLDS 1
+#define HAS_HOLDER_ROWS 1
 #define HAS_HANDOFF 1
 #endif
 
-#if defined(BROKERS) || defined(LARGE_SITE) || defined(LARGE_MEMBER) || defined(LARGE_BOUND) || defined(LARGE_HANDOFF) || defined(EVERYTHING)
+#if defined(BROKERS) || defined(LARGE_SITE) || defined(LARGE_MEMBER) || defined(LARGE_BOUND) || defined(LARGE_DELAYED_HANDOFF) || defined(EVERYTHING)
 #define DELAYED 15
 #endif
 #ifndef DELAYED
@@ -181,6 +199,9 @@ mtype = {
 #ifndef HAS_HANDOFF
 #define HAS_HANDOFF 0
 #endif
+#ifndef HAS_HOLDER_ROWS /* Without them, every holder is always logged. */
+#define HAS_HOLDER_ROWS 0
+#endif
 #ifndef HAS_HOLDS
 #define HAS_HOLDS 0
 #endif
@@ -191,6 +212,10 @@ mtype = {
 #define CHAIN_WAIT (MEMBER_LEASE + LEASE - 1)
 #define MAX_OVERDUE 3 /* From this age on, a due hold counts as unallocated. */
 #define NONE (-9)
+
+#define ROW_COMMITTED 0
+#define ROW_ABSENT 1
+#define ROW_WRITTEN 2
 
 hidden byte source[STREAMS] = SOURCES;
 hidden byte target[STREAMS] = TARGETS;
@@ -205,7 +230,6 @@ short unallocated; /* What callers can have observed. */
 bit uncommitted_grant; /* At A. */
 
 short floor[SHARDS];
-bool lacks_map; /* A's leader has a configuration without the other sites. */
 bool is_b_added; /* B's site is not an initial one. */
 
 /* One return that A hands to B. It is in A's returning units while is_detached. */
@@ -217,11 +241,12 @@ byte due_shard = SHARDS, due_age;
 typedef Stream {
   /* The sender. */
   short promise, sent_promise;
-  byte heard_timer; /* Runs from the last packet that was echoed. */
+  byte heard_timer; /* Covers the last lease that was granted, and what derives from it. */
   byte stable_timer; /* The last lowering is stable at 0. */
   bool is_new_session;
+  byte holder_row;
   /* The packet in flight. */
-  bool has_packet, packet_is_first, packet_has_record, packet_is_complete, packet_covers_lowering;
+  bool has_packet, packet_is_first, packet_has_record, packet_has_lease, packet_covers_lowering;
   short packet_promise;
   byte packet_lease;
   /* The holder. */
@@ -239,12 +264,12 @@ Stream stream[STREAMS];
 #define is_bound(s) (target[s] == N)
 #define is_from_peer(s, shard) (target[s] == shard && !is_from_member(s))
 #define get_no_promise(shard) (shard == M -> 0 : NONE)
-#define get_wait(s) (is_from_member(s) && !is(bug_member_waits_one_lease) -> CHAIN_WAIT : LEASE)
+#define get_lease(s) (is_from_member(s) || is_bound(s) -> MEMBER_LEASE : LEASE)
+#define get_wait(s) (is_from_member(s) && !is(bug_member_waits_one_lease) -> CHAIN_WAIT : get_lease(s))
 
 #define is_unstable(s, shard) (source[s] == shard && stream[s].stable_timer > 0)
 #define is_unrevoked(s, shard) (is_unstable(s, shard) && is_bound(s))
-#define is_blocking(s, shard) (is_unstable(s, shard) && !(is(bug_return_before_revocation) && is_bound(s)) && \
-  !(is(bug_unknown_holder_skipped) && lacks_map))
+#define is_blocking(s, shard) (is_unstable(s, shard) && !(is(bug_return_before_revocation) && is_bound(s)))
 #define is_stable(shard) (SUM(is_blocking, shard) == 0)
 
 /* Members' floors count only under their lease. M's stream is the first. */
@@ -258,16 +283,15 @@ Stream stream[STREAMS];
   get_detached(shard) - (get_overdue(shard, get_lease_margin(shard)) && !is(bug_overdue_hold_in_floor)))
 #define fits_floor(shard) (get_highest_floor(shard) + (due_shard == shard && get_overdue(shard, get_lease_margin(shard))) - 1 >= floor[shard])
 
-/* Other brokers' floors. That of an added site counts as 0 while it is missing. */
-#define has_view(s) (stream[s].view != NONE)
-#define is_optional(s) (source[s] == B && (is_b_added || is(bug_missing_broker_floor_is_zero)))
+/* Other brokers' floors. A missing one counts as 0, unless that broker's count can be negative. */
+#define has_view(s) (stream[s].view != NONE && (stream[s].lease > 0 || is(bug_expired_floor_used) || is(bug_expired_input_not_revoked) && !is_bound(s)))
+#define is_optional(s) (source[s] != A && (!HAS_HANDOFF || is_b_added || is(bug_missing_broker_floor_is_zero)))
 #define has_default(s) (is_optional(s) || is(bug_missing_origin_floor_is_limit) && stream[s].lease > 0)
 #define get_view(s, shard) (is_from_peer(s, shard) -> (has_view(s) -> stream[s].view : (is_optional(s) -> 0 : -1)) : 0)
 #define is_known(s, shard) (is_from_peer(s, shard) && (has_view(s) || has_default(s)))
-#define is_leased(s, shard) (is_known(s, shard) && (stream[s].lease > 0 || is(bug_expired_floor_used) || !has_view(s)))
-#define has_all_floors(shard) (SUM(is_leased, shard) == BROKER_COUNT - 1)
+#define has_all_floors(shard) (SUM(is_known, shard) == BROKER_COUNT - 1)
 #define get_highest_promise(shard) \
-  (floor[shard] != NONE && SUM(is_known, shard) == BROKER_COUNT - 1 -> floor[shard] + SUM(get_view, shard) : NONE)
+  (floor[shard] != NONE && has_all_floors(shard) -> floor[shard] + SUM(get_view, shard) : NONE)
 #define get_own_sum(shard) (count[shard] + get_member_floors(shard, is(bug_expired_member_floor_used)) + SUM(get_view, shard) - \
   (get_detached(shard) && !is(bug_own_bound_counts_answered)) - (get_overdue(shard, 0) && !is(bug_overdue_hold_in_own_bound)))
 #define get_unallocated (unallocated + (due_shard < SHARDS && due_age >= MAX_OVERDUE))
@@ -314,7 +338,7 @@ inline enforce_floor(shard) {
 
 inline clear_packet(s) {
   stream[s].has_packet = false; stream[s].packet_is_first = false; stream[s].packet_has_record = false;
-  stream[s].packet_is_complete = false; stream[s].packet_covers_lowering = false;
+  stream[s].packet_has_lease = false; stream[s].packet_covers_lowering = false;
   stream[s].packet_promise = 0; stream[s].packet_lease = 0
 }
 
@@ -335,10 +359,9 @@ inline receive_packet(s) {
   fi;
   if :: stream[s].packet_has_record -> stream[s].view = stream[s].packet_promise :: else fi;
   if
-  :: stream[s].packet_is_complete && !(is_bound(s) && is(bug_bound_lease_is_maximum) && stream[s].lease > stream[s].packet_lease) ->
-       stream[s].lease = stream[s].packet_lease
-  :: !stream[s].packet_is_complete && is_bound(s) && !is(bug_incomplete_packet_keeps_lease) -> stream[s].lease = 0
-  :: else
+  :: is(bug_bound_lease_is_maximum) && is_bound(s) && stream[s].packet_has_lease && stream[s].lease > stream[s].packet_lease
+  :: !stream[s].packet_has_lease && (is_bound(s) -> is(bug_incomplete_packet_keeps_lease) : is(bug_packet_without_lease_keeps_it))
+  :: else -> stream[s].lease = stream[s].packet_lease
   fi;
   stream[s].owes_ack = stream[s].owes_ack || stream[s].packet_covers_lowering;
   clear_packet(s);
@@ -360,16 +383,17 @@ inline send_packet(s, has_record, is_complete) {
   :: has_record -> stream[s].packet_has_record = true; stream[s].packet_promise = stream[s].promise; stream[s].sent_promise = stream[s].promise
   :: else
   fi;
-  stream[s].packet_is_complete = is_complete && (stream[s].sent_promise <= stream[s].promise || is(bug_echo_overtakes_record));
-  stream[s].packet_covers_lowering = stream[s].stable_timer > 0 &&
-    (is_complete && stream[s].sent_promise <= stream[s].promise || is(bug_incomplete_packet_acknowledged));
+  stream[s].packet_has_lease = is_complete && (stream[s].sent_promise <= stream[s].promise || is(bug_echo_overtakes_record)) &&
+    (stream[s].holder_row == ROW_COMMITTED || stream[s].holder_row == ROW_WRITTEN && is(bug_lease_before_holder_commit));
+  stream[s].packet_covers_lowering = stream[s].stable_timer > 0 && is_complete && stream[s].sent_promise <= stream[s].promise;
   if
-  :: stream[s].packet_is_complete ->
+  :: stream[s].packet_has_lease ->
        stream[s].heard_timer = get_wait(s);
-       stream[s].packet_lease = (is_from_member(s) -> MEMBER_LEASE : LEASE);
+       stream[s].packet_lease = get_lease(s);
        for (stream_index : 0 .. STREAMS - 1) { /* Without a bound of this pool, other pools' leases decide. */
          if
-         :: is_bound(s) && stream[s].promise != NONE && is_from_peer(stream_index, source[s]) && has_view(stream_index) && !is(bug_bound_outlives_floor) ->
+         :: is_bound(s) && stream[s].promise != NONE && is_from_peer(stream_index, source[s]) && stream[stream_index].view != NONE &&
+              stream[stream_index].lease > 0 && !is(bug_bound_outlives_floor) ->
               stream[s].packet_lease = MIN(stream[s].packet_lease, stream[stream_index].lease)
          :: else
          fi
@@ -379,7 +403,6 @@ inline send_packet(s, has_record, is_complete) {
   if :: !(DELAYED & BIT(s)) -> receive_packet(s) :: else fi
 }
 
-#define may_send(s) (!stream[s].has_packet && !(lacks_map && source[s] == A))
 #define may_acknowledge(s) (is_from_member(s) -> (is_stable(target[s]) || is(bug_member_acked_before_stable)) : \
   (SUM(is_unrevoked, target[s]) == 0 || is(bug_broker_acked_before_revocation)))
 
@@ -387,7 +410,7 @@ proctype run_stream(byte s) {
   bit has_record, is_complete;
   do
   :: atomic {
-       may_send(s);
+       !stream[s].has_packet;
        if
        :: has_record = true; is_complete = true
        :: has_record = true
@@ -411,6 +434,12 @@ proctype run_stream(byte s) {
        scratch = get_highest_promise(source[s]);
        set_promise(s, scratch)
      }
+  :: d_step { stream[s].holder_row == ROW_ABSENT; stream[s].holder_row = ROW_WRITTEN }
+  :: d_step { stream[s].holder_row == ROW_WRITTEN; stream[s].holder_row = ROW_COMMITTED }
+  :: d_step {
+       HAS_HOLDER_ROWS && stream[s].promise == get_no_promise(source[s]) && (stream[s].stable_timer == 0 || is(bug_holder_removed_before_stable));
+       stream[s].holder_row = ROW_ABSENT
+     }
   :: d_step { is(bug_skipped_record_discarded) && stream[s].stable_timer == 0; stream[s].sent_promise = stream[s].promise }
   od
 }
@@ -423,7 +452,7 @@ inline elect_leader(shard) {
   if :: !is_passive(shard) -> floor[shard] = get_no_promise(shard) :: else fi;
   if
   :: shard == A ->
-       free_units = free_units + uncommitted_grant; uncommitted_grant = 0; lacks_map = false;
+       free_units = free_units + uncommitted_grant; uncommitted_grant = 0;
        is_detached = is_handed && !is_confirmed && !is(bug_new_leader_forgets_handed)
   :: else
   fi;
@@ -433,7 +462,8 @@ inline elect_leader(shard) {
     :: source[stream_index] == shard ->
          start_session(stream_index);
          stream[stream_index].promise = (is_bound(stream_index) -> NONE : floor[shard]);
-         stream[stream_index].heard_timer = get_wait(stream_index);
+         stream[stream_index].holder_row = (stream[stream_index].holder_row == ROW_COMMITTED -> ROW_COMMITTED : ROW_ABSENT);
+         stream[stream_index].heard_timer = (stream[stream_index].holder_row == ROW_COMMITTED -> get_wait(stream_index) : 0);
          start_lowering(stream_index);
          if
          :: is_bound(stream_index) && is(bug_revocation_not_inherited) || !is_bound(stream_index) && is(bug_lowering_not_inherited) ->
@@ -469,7 +499,7 @@ proctype run_shard(byte shard) {
   :: d_step { HAS_HOLDS && granted[shard] > 0 && due_shard == SHARDS; due_shard = shard }
   :: d_step { elect_leader(shard) }
   :: d_step {
-       shard != M && has_all_floors(shard);
+       shard != M && has_all_floors(shard) && !is(bug_expired_input_not_revoked);
        assert(get_unallocated <= -get_own_sum(shard));
        assert(!is(reach_refusal_after_raise) || limit == 1 || get_own_sum(shard) < 0);
        assert(!is(reach_refusal_with_negative_floor) || get_own_sum(shard) < -1 || stream[STREAMS > 1].view != -1)
@@ -514,7 +544,6 @@ init {
   :: d_step { limit < MAX_LIMIT && may_return(A); limit++; return_unit(A); unallocated++ } /* a raise */
   :: d_step { HAS_SLOW_COMMITS && free_units > 0 && !uncommitted_grant; free_units--; uncommitted_grant = 1 }
   :: d_step { uncommitted_grant; uncommitted_grant = 0; granted[A]++; count[A]++; unallocated-- }
-  :: d_step { STREAMS == 1; elect_leader(A); lacks_map = true }
 
   :: d_step {
        HAS_HANDOFF && !is_handed && granted[A] > 0 && due_shard != A && (!is_b_added || is(bug_handoff_to_added_site));
@@ -534,7 +563,7 @@ init {
      }
 
   :: d_step {
-       is_bound(STREAMS - 1) && has_view(STREAMS - 1) && stream[STREAMS - 1].lease > 0;
+       is_bound(STREAMS - 1) && has_view(STREAMS - 1);
        assert(get_unallocated <= -stream[STREAMS - 1].view);
        assert(!is(reach_refusal_by_member) || stream[STREAMS - 1].view < 0)
      }

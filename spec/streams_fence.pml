@@ -11,6 +11,7 @@
  */
 mtype = {
   correct,
+  correct_without_handoffs,
   bug_fence_keeps_handed_in_count,
   bug_fence_keeps_applied_in_count,
   bug_fence_books_only_confirmed,
@@ -47,6 +48,9 @@ byte sold_units = 1; /* What callers can have observed. */
 short view[2] = NONE, retired_view = NONE;
 
 #define is_running(shard) (shard != retired || !is_settled)
+/* Without hand-offs, a sum may mix floors from before and after a fence. */
+#define has_handoffs (!is(correct_without_handoffs) && !is(bug_successor_acknowledges_at_once))
+#define may_mix_floors (!has_handoffs || is(bug_floors_summed_across_fence))
 #define is_linked (!is_fenced[survivor])
 #define get_floor(shard) (count[shard] - (shard == HOME && is_handed && is_released && !is_confirmed))
 #define get_successor_floor (is_settled || is(bug_frozen_floor_counts_inherited) -> count[SUCCESSOR] : 0)
@@ -103,7 +107,7 @@ inline act_at(shard) {
        granted[shard]--; count[shard]--; free_units[shard]++; sold_units--; stabilize_floor(shard)
      }
   :: d_step { /* a floor, from a shard that has fenced as many recoveries as ORIGIN */
-       is_running(shard) && (is_fenced[shard] == is_fenced[ORIGIN] || is(bug_floors_summed_across_fence) && shard == survivor);
+       is_running(shard) && (is_fenced[shard] == is_fenced[ORIGIN] || may_mix_floors && shard == survivor);
        view[shard] = get_floor(shard)
      }
   fi
@@ -115,7 +119,7 @@ active proctype run_shards() {
   do
   :: act_at(HOME)
   :: act_at(TARGET)
-  :: d_step { is_running(HOME) && granted[HOME] > 0 && !is_handed && !is_fenced[HOME]; granted[HOME]--; is_handed = true }
+  :: d_step { has_handoffs && is_running(HOME) && granted[HOME] > 0 && !is_handed && !is_fenced[HOME]; granted[HOME]--; is_handed = true }
   :: d_step {
        is_running(TARGET) && is_handed && !is_applied && (!is_fenced[TARGET] || is(bug_applied_after_fence));
        is_applied = true; count[TARGET]--; free_units[TARGET]++; complete_release(); stabilize_floor(TARGET)
