@@ -3,6 +3,7 @@ package engine
 import (
 	"time"
 
+	"github.com/escrowd/escrowd/internal/base/cpucache"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
@@ -37,6 +38,13 @@ func (engine *Engine) SubmitGroup(now Time, submission *protocol.Submission) {
 	var homes [prefetchCount]*route
 	for start := 0; start < len(requests); start += prefetchCount {
 		chunk := requests[start:min(start+prefetchCount, len(requests))]
+		for index := start + prefetchCount; index < min(start+2*prefetchCount, len(requests)); index++ {
+			cpucache.LoadString(requests[index].ID) // Another core has parsed the requests.
+			cpucache.LoadString(requests[index].Pool)
+			if index+prefetchCount < len(requests) {
+				cpucache.LoadObject(&requests[index+prefetchCount])
+			}
+		}
 		for index := range chunk {
 			if homes[index] = router.findHome(&chunk[index]); homes[index] != nil && len(chunk) > 1 {
 				engine.prefetchRecords(homes[index].shard, &chunk[index])

@@ -24,6 +24,9 @@ func LoadSlice[Element any](elements []Element) {
 	}
 }
 
+// LoadString loads the first bytes of text.
+func LoadString(text string) { LoadSlice(unsafe.Slice(unsafe.StringData(text), len(text))) }
+
 // LoadObjects loads what the first elements point to.
 func LoadObjects[Object any](objects []*Object) {
 	for _, object := range objects[:min(len(objects), MaxObjectCount)] {

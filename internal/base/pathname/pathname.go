@@ -11,6 +11,9 @@ const Placeholder = "-"
 // slashes, so "u/../a", "/a" and "a/" all become "a". A name that keeps an inner slash is safe: it no
 // longer fits one path segment.
 func IsSafe(name string) bool {
+	if name != "" && !isSeparator(name[0]) && !isSeparator(name[len(name)-1]) && strings.IndexByte(name, '.') < 0 {
+		return true
+	}
 	name = strings.ReplaceAll(name, `\`, "/")
 	for segment := range strings.SplitSeq(name, "/") {
 		if segment == "." || segment == ".." {
@@ -19,3 +22,5 @@ func IsSafe(name string) bool {
 	}
 	return !strings.HasPrefix(name, "/") && !strings.HasSuffix(name, "/")
 }
+
+func isSeparator(character byte) bool { return character == '/' || character == '\\' }

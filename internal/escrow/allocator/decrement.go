@@ -126,8 +126,9 @@ func (releaser *releaser) releaseUnits(current *call, record *ledger.Record, uni
 func (releaser *releaser) returnToOperator(current *call, record *ledger.Record, units int64) bool {
 	mayBeResold := releaser.ledger.MayBeResold(current.request.ID, record)
 	if mayBeResold {
-		releaser.ledger.ReturnToOperator(&current.request, record)
-		releaser.completeReturn(current, record, units)
+		returned := *record // The copies keep every other call and record off the heap.
+		releaser.ledger.ReturnToOperator(new(current.request), &returned)
+		releaser.completeReturn(current, &returned, units)
 	}
 	return mayBeResold
 }

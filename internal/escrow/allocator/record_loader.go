@@ -19,6 +19,8 @@ const (
 
 // RecordCache is the page cache of a Log's committed records.
 type RecordCache interface {
+	// MayHaveRecord is false only if the key prefix+id has no record, committed or not. It builds no key, and reads no record.
+	MayHaveRecord(prefix, id string) bool
 	IsRecordCached(key string) bool
 	// ReadRecordVersions brings records into the cache, and calls done on the event loop.
 	ReadRecordVersions(keys []string, done func(map[string][]recordlog.Record, error))
@@ -55,7 +57,12 @@ func (loader *recordLoader) deferCall(id string, current *call) bool {
 }
 
 func (loader *recordLoader) areRecordsCached(id string) bool {
-	return loader.Records.IsRecordCached(id) && loader.Records.IsRecordCached(ledger.GetRefusalMarkerKey(id))
+	return (!loader.Records.MayHaveRecord("", id) || loader.Records.IsRecordCached(id)) &&
+		(!loader.mayHaveRefusal(id) || loader.Records.IsRecordCached(ledger.GetRefusalMarkerKey(id)))
+}
+
+func (leader *leader) mayHaveRefusal(id string) bool {
+	return leader.Records == nil || leader.Records.MayHaveRecord(ledger.GetRefusalMarkerKey(""), id)
 }
 
 func (loader *recordLoader) startReads() {

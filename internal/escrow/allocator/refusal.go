@@ -24,6 +24,9 @@ func (calls *callTable) replayRefusal(current *call) bool {
 	if !current.isWriteWithID() {
 		return false
 	}
+	if current.isIDClosed = false; !calls.mayHaveRefusal(current.request.ID) {
+		return false
+	}
 	saved, isIDClosed, err := calls.ledger.GetRefusal(&current.request)
 	if calls.recordError(err) {
 		return true

@@ -103,6 +103,8 @@ func TestIDWithARefusedReleaseIsNotReusedAfterADeletion(t *testing.T) {
 // coldCache lacks the records of coldKeys until they are read.
 type coldCache struct{ coldKeys []string }
 
+func (*coldCache) MayHaveRecord(string, string) bool { return true }
+
 func (cache *coldCache) IsRecordCached(key string) bool { return !slices.Contains(cache.coldKeys, key) }
 
 func (cache *coldCache) ReadRecordVersions(keys []string, done func(map[string][]recordlog.Record, error)) {

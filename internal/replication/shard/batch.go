@@ -88,13 +88,15 @@ type recordSlot struct {
 // slotsPerKey keeps most probes for an absent key to one slot.
 const slotsPerKey, minSlotCount = 4, 16
 
+const kindShift = 24
+
 // batchHashSeed is random, so that callers cannot choose colliding ids. No result depends on it.
 var batchHashSeed = maphash.MakeSeed()
 
 // hashBatchKey gives the records about one id the same first slot, and so one cache miss.
 func hashBatchKey(key string) uint32 {
 	baseKey, kind := recordlog.SplitKey(key)
-	return uint32(maphash.String(batchHashSeed, baseKey) + kind<<24)
+	return uint32(maphash.String(batchHashSeed, baseKey) + kind<<kindShift)
 }
 
 func newBatch() *batch { return &batch{slots: make([]recordSlot, minSlotCount)} }

@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/escrowd/escrowd/internal/storage/recordlog"
 	"github.com/escrowd/escrowd/internal/testing/propertytest"
 )
 
@@ -25,6 +26,9 @@ func TestBatchFindsTheLastPutOfEachKey(t *testing.T) {
 				key := formatKey(index)
 				if _, value, found := reused.findRecord(hashBatchKey(key), key); string(value) != expected[key] || found != (expected[key] != "") {
 					t.Fatalf("key=%q: value=%q and found=%t, expected %q", key, value, found, expected[key])
+				}
+				if id, kind := recordlog.SplitKey(key); expected[key] != "" && reused.getKinds(hashBatchKey(id))>>kind&1 == 0 {
+					t.Fatalf("the kinds of id=%q lack key=%q", id, key)
 				}
 			}
 			reused.reset()

@@ -35,6 +35,7 @@ type Leadership struct {
 	inflight       []*batch // Oldest first.
 	spareBatches   []*batch
 	committedCount uint64
+	lookup         kindLookup
 
 	// isPaced is set while a batch waits for the next paced flush.
 	isPaced   bool
@@ -84,12 +85,16 @@ func (l *Leadership) PutRecord(key string, value []byte) {
 		// Stopping this node is better than committing a batch that no replica can apply.
 		l.replica.manager.setError(fmt.Errorf("record has keySize=%d and valueSize=%d, limits=%d and %d", len(key), len(value), recordlog.MaxKeySize, recordlog.MaxValueSize))
 	}
+	l.lookup = kindLookup{}
 	l.open.putRecord(key, value)
 }
 
 // GetRecord returns the latest value of key, committed or not. The value is valid until the next call
 // on the Leadership or its ReplicaManager. An error also stops the ReplicaManager.
 func (l *Leadership) GetRecord(key string) (value []byte, found bool, err error) {
+	if l.lookup.lacksKey(key) {
+		return nil, false, nil
+	}
 	hash := hashBatchKey(key)
 	if _, value, found = l.open.findRecord(hash, key); found || l.hasEnded {
 		return value, found, nil
@@ -160,6 +165,7 @@ func (l *Leadership) commitBatch() {
 	oldest := l.inflight[0]
 	l.inflight = slices.Delete(l.inflight, 0, 1)
 	l.committedCount++
+	l.lookup = kindLookup{} // The batch may have appended a chunk of records.
 	if cap(oldest.data) <= maxReusedBufferBytes {
 		oldest.reset()
 		l.spareBatches = append(l.spareBatches, oldest)

@@ -144,6 +144,7 @@ func (w *writer) write(random *rand.Rand) {
 	w.leadership.DeleteRow(fmt.Sprint("row-", random.IntN(200)))
 
 	expected := w.pending[random.IntN(len(w.pending))]
+	w.leadership.MayHaveRecord("", expected.getKey()) // GetRecord then relies on this lookup.
 	if value, _, err := w.leadership.GetRecord(expected.getKey()); err == nil && !bytes.Equal(value, expected.getValue()) {
 		w.model.t.Fatalf("the leader does not read its own write=%+v", expected)
 	}

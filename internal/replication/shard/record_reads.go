@@ -13,9 +13,6 @@ import (
 // IsRecordCached reports whether GetRecord can return without waiting for the disk.
 func (l *Leadership) IsRecordCached(key string) bool { return l.records.IsCached(key) }
 
-// PrefetchRecord prepares the lookups of the records about id, which should follow within a few dozen calls.
-func (l *Leadership) PrefetchRecord(id string) { l.records.PrefetchKey(id) }
-
 // ReadRecordVersions is recordlog.Store.ReadVersions.
 func (l *Leadership) ReadRecordVersions(keys []string, done func(map[string][]recordlog.Record, error)) {
 	l.records.ReadVersions(keys, func(versions map[string][]recordlog.Record, err error) { done(versions, l.replica.checkRead(err)) })

@@ -52,13 +52,8 @@ type lookup struct {
 // findOffsets returns the offsets under the hash of key, highest first. A write calls IsCached and then Get for its id and
 // for a record about that id, which together probe the index once.
 func (s *Store) findOffsets(key string) []int64 {
-	latest := &s.lookup
 	baseKey, kind := SplitKey(key)
-	if latest.length != s.GetLength() || string(latest.baseKey) != baseKey {
-		latest.baseKey, latest.length = append(latest.baseKey[:0], baseKey...), s.GetLength()
-		latest.baseHash = s.hashBaseKey(latest.baseKey)
-		latest.entries = s.index.appendEntries(latest.entries[:0], latest.baseHash&^maxKeyKind, latest.baseHash|maxKeyKind)
-	}
+	latest := s.findEntries(baseKey)
 	latest.hash, latest.offsets = latest.baseHash^kind, latest.offsets[:0]
 	for _, entry := range latest.entries {
 		if entry.hash == latest.hash {
@@ -66,6 +61,28 @@ func (s *Store) findOffsets(key string) []int64 {
 		}
 	}
 	return latest.offsets
+}
+
+// GetKinds returns a bit for each kind of SplitKey that may have a record about baseKey.
+func (s *Store) GetKinds(baseKey string) (kinds uint32) {
+	if s.isClosed {
+		return ^uint32(0) // Get reports the error.
+	}
+	latest := s.findEntries(baseKey)
+	for _, entry := range latest.entries {
+		kinds |= 1 << (entry.hash ^ latest.baseHash)
+	}
+	return kinds
+}
+
+func (s *Store) findEntries(baseKey string) *lookup {
+	latest := &s.lookup
+	if latest.length != s.GetLength() || string(latest.baseKey) != baseKey {
+		latest.baseKey, latest.length = append(latest.baseKey[:0], baseKey...), s.GetLength()
+		latest.baseHash = s.hashBaseKey(latest.baseKey)
+		latest.entries = s.index.appendEntries(latest.entries[:0], latest.baseHash&^maxKeyKind, latest.baseHash|maxKeyKind)
+	}
+	return latest
 }
 
 // maxKeyKind is the last control character.
