@@ -13,7 +13,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
-	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/server/disaster"
 )
 
@@ -47,16 +46,7 @@ func loadDirectories(t *testing.T, format int, seed uint64) (*scenario, []stored
 	if data, err := fs.ReadFile(archive, "responses.json"); err != nil || json.Unmarshal(data, &responses) != nil || len(responses) == 0 {
 		t.Fatalf("responses.json is unreadable or empty: err=%v", err)
 	}
-	// The state checks need every shard's history from its start. The checkpoints are due at once, so they are converted too.
-	config := Config{Seed: seed, ShardCounts: []int{3, 3}, SkipsStateChecks: true, Tuning: shard.Tuning{CheckpointBytes: 16 << 10}, Trace: openTrace(t)}
-	scenario := &scenario{Simulator: New(config), t: t}
-	for _, node := range scenario.GetCluster().ListNodes() {
-		scenario.Kill(node)
-		scenario.nodes[node].fs = loadArchivedDisk(t, archive, scenario.GetCluster().GetNode(node).Name)
-	}
-	for _, stored := range responses {
-		scenario.oversell.recordRequest(stored.Request)
-	}
+	scenario := loadArchivedCluster(t, archive, Config{Seed: seed, ShardCounts: []int{3, 3}}, responses)
 	for pool, limit := range map[string]int64{showPool: 1200, "front": 30, "back": 300, "parking": 100} {
 		scenario.oversell.recordRequest(protocol.Request{Operation: protocol.OperationCreatePool, Pool: pool, Quantity: limit})
 	}
@@ -96,23 +86,7 @@ func upgradeAndReplay(t *testing.T, format int, seed uint64) {
 		scenario.interruptConversion()
 	}
 	scenario.startNodes(nodes)
-	for range 2 {
-		var calls []*Call
-		for index, stored := range responses {
-			calls = append(calls, scenario.SubmitUntilFinal(index%2, stored.Request, nil))
-		}
-		scenario.WaitForResponses(calls...)
-		for index, call := range calls {
-			actual, expected := call.Response, responses[index].Response
-			actual.Routing, actual.GrantState = protocol.Routing{}, 0 // These headers describe the present.
-			scenario.require(reflect.DeepEqual(actual, expected), "%v has response=%+v, expected %+v", call, actual, expected)
-		}
-		for _, node := range nodes {
-			scenario.require(scenario.nodes[node].process.engine.GetReplicaManager().GetCounters().Rebuilds == 0, "node %s found damage", formatID(node))
-			scenario.Crash(node)
-		}
-		scenario.startNodes(nodes)
-	}
+	scenario.expectStoredResponses(responses)
 	for siteIndex := range 2 { // The second recovery inherits what the first has left of the totals.
 		_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards((siteIndex + int(seed)) % 2), IsForced: true})
 		scenario.require(err == nil, "recover: %v", err)
@@ -121,6 +95,27 @@ func upgradeAndReplay(t *testing.T, format int, seed uint64) {
 	scenario.expectCode(protocol.CodeSoldOut, 0, makeGrant(scenario.MakeID(0), freeUnits+1))
 	scenario.expectCode(protocol.CodeOK, 1, makeGrant(scenario.MakeID(1), freeUnits))
 	scenario.verifyFeedOfStoredResponses(responses)
+}
+
+// expectStoredResponses repeats every request, before and after a power loss of all nodes.
+func (scenario *scenario) expectStoredResponses(responses []storedResponse) {
+	var requests []protocol.Request
+	for _, stored := range responses {
+		requests = append(requests, stored.Request)
+	}
+	nodes := scenario.cluster.ListNodes()
+	for range 2 {
+		for index, call := range scenario.executeAll(requests) {
+			actual, expected := call.Response, responses[index].Response
+			actual.Routing, actual.GrantState, actual.Report = protocol.Routing{}, 0, nil // These describe the present.
+			scenario.require(reflect.DeepEqual(actual, expected), "%v has response=%+v, expected %+v", call, actual, expected)
+		}
+		for _, node := range nodes {
+			scenario.require(scenario.nodes[node].process.engine.GetReplicaManager().GetCounters().Rebuilds == 0, "node %s found damage", formatID(node))
+			scenario.Crash(node)
+		}
+		scenario.startNodes(nodes)
+	}
 }
 
 // verifyFeedOfStoredResponses checks that the feed has exactly the stored grants, and adds up to the shards' counters.

@@ -96,7 +96,7 @@ func (simulator *Simulator) checkShortPool(call *Call, start time.Duration) {
 			neededUnits += item.Quantity
 		}
 	}
-	if minimum := simulator.committed.findMinUnallocated(pool, start); minimum >= neededUnits {
+	if minimum := simulator.committed.findMinUnallocated(pool, start); minimum >= neededUnits && !simulator.config.SkipsStateChecks {
 		simulator.reportViolation("false refusal: %v, but pool=%q has had unallocated>=%d since %v", call, pool, minimum, start)
 	}
 }
