@@ -634,6 +634,7 @@ Most are fixed. [Known issues](../docs/known-issues.md) lists those that are ope
 - [A node without its event loop named itself wrongly, hung or panicked](bug-status-without-event-loop.md)
 - [Failures of the last checks that have no diagnosis](bug-undiagnosed-stalls.md)
 - [An unsettled recovery raised no alert](bug-unsettled-recovery-alert.md)
+- [The dashboard misstated choices, closes and unreachable sites](bug-dashboard-choices-and-cuts.md)
 
 ### Tests, checkers and documents
 

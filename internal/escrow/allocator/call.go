@@ -53,6 +53,9 @@ func isRevocable(code protocol.Code) bool {
 }
 
 func (calls *callTable) completeCall(current *call, response *protocol.Response) {
+	if current.choice != nil {
+		calls.reportChoice(current, response.Code)
+	}
 	if !current.isInternal {
 		calls.saveRefusal(current, response)
 		if current.clientID != "" && response.Grant.ID != "" {

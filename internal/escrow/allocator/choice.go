@@ -190,11 +190,24 @@ func (decider *decider) recordChoiceAttempt(current *call, options []option, sel
 				continue
 			}
 			countedPools = append(countedPools, pool)
-			pool.rights.RecordAttempt(decider.now.Monotonic)
+			pool.rights.RecordOption(decider.now.Monotonic)
 			if quantity := current.request.Cart.Items[0].Quantity; pool.getSpareUnits() < quantity {
 				decider.pools.getProof(pool).RecordShortage(decider.now.Monotonic, quantity)
 			}
 		}
+	}
+}
+
+// reportChoice counts a completed choice in the status of one option and its ancestors: the option that granted it, or else the first.
+func (calls *callTable) reportChoice(current *call, code protocol.Code) {
+	name := current.request.Cart.Items[0].Pool
+	if code == protocol.CodeOK && current.choice.selected.Pool != "" {
+		name = current.choice.selected.Pool
+	}
+	option := calls.pools.touchPool(name)
+	option.rights.RecordReportedAttempt(calls.now.Monotonic)
+	for _, ancestor := range option.rights.Account.GetAncestors() {
+		calls.pools.touchPool(ancestor).rights.RecordReportedAttempt(calls.now.Monotonic)
 	}
 }
 

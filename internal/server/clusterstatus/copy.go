@@ -48,7 +48,7 @@ func (survey *survey) describeCopy(id topology.ShardID) (*api.CopyStatus, api.Fi
 	case status.Problem != "":
 		return status, api.Finding{
 			Shards: shards, Problem: unprotectedPrefix + status.Problem,
-			Action: "Stop, empty and remove no node of the other sites until it is repaired. If it lasts, check their links and disks.", Runbook: "lagging-copy",
+			Action: "Do not stop, empty or remove any node of the other sites until it is repaired. If it lasts, check their links and disks.", Runbook: "lagging-copy",
 		}
 	case reported.LacksDistantSpace:
 		return status, api.Finding{

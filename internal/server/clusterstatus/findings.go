@@ -34,7 +34,7 @@ func describeNode(node api.Node, report *protocol.NodeReport) (api.NodeStatus, a
 			api.Finding{Problem: "unreachable", Action: "Start or reconnect them.", Runbook: "dead-node"}
 	case !report.IsReady:
 		return api.NodeStatus{Node: node, State: api.NodeNotReady, Version: report.Version},
-			api.Finding{Problem: "not ready", Action: "Stop no running node of their sites until they are.", Runbook: "node-that-is-not-ready"}
+			api.Finding{Problem: "not ready", Action: "Do not stop any running node of their sites until they are.", Runbook: "node-that-is-not-ready"}
 	}
 	return api.NodeStatus{Node: node, State: api.NodeReady, Version: report.Version}, api.Finding{}
 }
@@ -43,7 +43,7 @@ func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (
 	if !survey.respondingSites[id.GetSiteIndex()] {
 		return api.ShardUnreachable, api.Finding{
 			Problem: fmt.Sprintf("unreachable: no node of site=%s responds", survey.cluster.Sites[id.GetSiteIndex()].Name),
-			Action:  "If its nodes are down, start them all. If they run, repair the network and restart nothing. If the site is destroyed, " + survey.formatRecovery(id),
+			Action:  "If its nodes are down, start them all. If they run, repair the network, and do not restart them. If the site is destroyed, " + survey.formatRecovery(id),
 			Runbook: "unreachable-site",
 		}
 	}
@@ -85,7 +85,7 @@ func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (
 		}
 	case len(missingVoters) > 0:
 		return api.ShardDegraded, api.Finding{
-			Problem: "degraded: a voter is unreachable", Action: "Start each such node, and until then stop no running node of its site.", Runbook: "dead-node",
+			Problem: "degraded: a voter is unreachable", Action: "Start each such node. Do not stop any running node of its site until then.", Runbook: "dead-node",
 		}
 	case len(newest.TransitionVoters) > 0 || newest.HealthyVoterCount < survey.cluster.ReplicaCount:
 		return api.ShardDegraded, api.Finding{

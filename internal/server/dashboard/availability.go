@@ -15,6 +15,8 @@ type Availability struct {
 	IsComplete       bool   `json:"complete"`
 	// IsClosed applies to requests without a channel. The fields below are set only with it.
 	IsClosed bool `json:"closed"`
+	// IsClosedByCall is set if closes or schedules are the only reason. A site that cannot be read may lack those calls.
+	IsClosedByCall bool `json:"closed_by_call"`
 	// ClosedAncestor is the nearest ancestor that refuses those requests, or "".
 	ClosedAncestor string   `json:"closed_ancestor"`
 	OpenChannels   []string `json:"open_channels"`
@@ -24,8 +26,8 @@ type Availability struct {
 }
 
 // readAncestors returns the known ancestors of pools by name, with one call of readPools per level.
-func readAncestors(pools []poolview.Distribution, readPools func(names []string) []poolview.Distribution) map[string]poolview.PoolStatus {
-	ancestors := map[string]poolview.PoolStatus{}
+func readAncestors(pools []poolview.Distribution, readPools func(names []string) []poolview.Distribution) map[string]poolview.Distribution {
+	ancestors := map[string]poolview.Distribution{}
 	for {
 		var names []string
 		for _, pool := range pools {
@@ -38,12 +40,12 @@ func readAncestors(pools []poolview.Distribution, readPools func(names []string)
 		}
 		pools = readPools(names)
 		for _, pool := range pools {
-			ancestors[pool.Name] = pool.PoolStatus
+			ancestors[pool.Name] = pool
 		}
 	}
 }
 
-func computeAvailability(pool poolview.PoolStatus, ancestors map[string]poolview.PoolStatus, nowMillis int64) Availability {
+func computeAvailability(pool poolview.PoolStatus, ancestors map[string]poolview.Distribution, nowMillis int64) Availability {
 	availability, sales := Availability{Available: pool.Available, IsComplete: pool.Complete}, []protocol.SaleStatus{pool.Sale}
 	for name := pool.Parent; name != "" && len(sales) < protocol.MaxPoolLevels; name = ancestors[name].Parent {
 		ancestor := ancestors[name] // An unknown one is incomplete, and has no reachable units.
@@ -56,6 +58,7 @@ func computeAvailability(pool poolview.PoolStatus, ancestors map[string]poolview
 		}
 	}
 	if availability.IsClosed = !areAllOpen(sales, "", nowMillis); availability.IsClosed {
+		availability.IsClosedByCall = !slices.ContainsFunc(sales, func(sale protocol.SaleStatus) bool { return sale.LastCall == nil && !sale.IsOpen("", nowMillis) })
 		availability.setOpenings(sales, nowMillis)
 	}
 	return availability

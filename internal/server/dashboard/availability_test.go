@@ -25,11 +25,11 @@ func TestAvailabilityIncludesAncestorsAndSchedules(t *testing.T) {
 		"partial tour": {tour: poolview.PoolStatus{Available: 4}, expected: Availability{Available: 4, LimitingAncestor: "tour"}},
 		"closed tour": {
 			sectionSale: presale, tour: poolview.PoolStatus{Available: 90, Sale: makeSchedule()},
-			expected: Availability{Available: 10, IsClosed: true, ClosedAncestor: "tour", OpenChannels: []string{}},
+			expected: Availability{Available: 10, IsClosed: true, IsClosedByCall: true, ClosedAncestor: "tour", OpenChannels: []string{}},
 		},
 		"presale": {
 			sectionSale: presale, tour: poolview.PoolStatus{Available: 90},
-			expected: Availability{Available: 10, IsClosed: true, OpenChannels: []string{"club"}, OpensAtMillis: 200},
+			expected: Availability{Available: 10, IsClosed: true, IsClosedByCall: true, OpenChannels: []string{"club"}, OpensAtMillis: 200},
 		},
 		"tour opens during the presale": {
 			sectionSale: presale, tour: poolview.PoolStatus{Available: 90, Sale: protocol.SaleStatus{OpensAtMillis: 120}},

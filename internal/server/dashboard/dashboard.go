@@ -27,8 +27,12 @@ var contentTypes = map[string]string{
 	".svg":  "image/svg+xml",
 }
 
-// ReadAsset returns one file of the page.
+// ReadAsset returns one file of the page, or a page of the manual.
 func ReadAsset(name string) (content []byte, contentType string, found bool) {
+	if path.Ext(name) == ".md" {
+		content, found = getManualPages()[name]
+		return content, contentTypes[".html"], found
+	}
 	content, err := assets.ReadFile("static/" + name)
 	return content, contentTypes[path.Ext(name)], err == nil
 }

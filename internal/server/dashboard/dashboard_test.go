@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,32 @@ func TestOnlyReversibleFaultsReachSupervisor(t *testing.T) {
 	}
 	if err := New(Config{}).ApplyFault(body); !errors.Is(err, ErrNotDevCluster) {
 		t.Errorf("got err=%v outside a dev cluster", err)
+	}
+}
+
+func TestReserveOfAnUnreadSiteDoesNotAddUp(t *testing.T) {
+	for _, test := range []struct {
+		limit, free int64
+		attemptRate float64
+		expected    bool
+	}{{90_000, 89_900, 0, true}, {90_000, 89_899, 0, false}, {90_000, 89_850, 500, true}, {90_000, 88_100, 5000, false}, {0, 0, 0, false}} {
+		pool := poolview.Distribution{
+			PoolStatus: poolview.PoolStatus{Limit: test.limit, Allocated: min(test.limit, 100), AttemptRate: test.attemptRate},
+			Sites:      []poolview.SiteShare{{Free: test.free, Complete: true}, {}},
+		}
+		if actual := addsUpToLimit(&pool); actual != test.expected {
+			t.Errorf("test=%+v: got %t", test, actual)
+		}
+	}
+}
+
+func TestManualPageIsHTMLWithAnchors(t *testing.T) {
+	content, contentType, found := ReadAsset("runbook.md")
+	if !found || contentType != contentTypes[".html"] || !bytes.Contains(content, []byte(`id="two-dead-machines"`)) || !bytes.Contains(content, []byte("<table>")) {
+		t.Errorf("got found=%t contentType=%q content=%.200q, expected HTML with anchors and tables", found, contentType, content)
+	}
+	if _, _, found := ReadAsset("../README.md"); found {
+		t.Error("got found=true for a file outside the manual")
 	}
 }
 

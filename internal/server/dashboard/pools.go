@@ -6,6 +6,10 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/escrowd/escrowd/internal/server/poolview"
 )
 
 const poolPageSize = 8
@@ -33,11 +37,13 @@ type Pool struct {
 	UnverifiedExcess int64 `json:"unverified_excess"`
 	Quarantined      int64 `json:"quarantined"`
 	AwaitsSettlement bool  `json:"awaits_settlement"`
+	// AddsUpToLimit is set if the figures account for the limit, so no site that has never been read holds or has sold a part.
+	AddsUpToLimit bool `json:"adds_up_to_limit"`
 	// Sites is indexed by site.
 	Sites []PoolShare `json:"sites"`
 }
 
-// PoolShare holds the rights of one site. Unless IsComplete is set, Free is old or partial.
+// PoolShare holds one site's part of Available, and thus of LimitingAncestor if there is one. Unless IsComplete is set, Free is old or partial.
 type PoolShare struct {
 	Free       int64 `json:"free"`
 	IsComplete bool  `json:"complete"`
@@ -45,7 +51,7 @@ type PoolShare struct {
 	Weight int64 `json:"weight"`
 }
 
-// GetPools returns the page that is nearest to pageIndex. The filter ignores case, and spaces around it.
+// GetPools returns the page that is nearest to pageIndex. The filter ignores case, Unicode form, and spaces around it.
 func (dashboard *Dashboard) GetPools(filter string, pageIndex int) Pools {
 	sorted := dashboard.catalog.getCatalog()
 	names := selectNames(dashboard.ranking.rankPools(sorted.rates), sorted.names, filter)
@@ -62,9 +68,9 @@ func (dashboard *Dashboard) GetPools(filter string, pageIndex int) Pools {
 			Quarantined: distribution.Quarantined, AwaitsSettlement: distribution.AwaitsSettlement,
 			Availability: computeAvailability(distribution.PoolStatus, ancestors, time.Now().UnixMilli()),
 		}
-		for _, site := range distribution.Sites {
-			pool.Sites = append(pool.Sites, PoolShare{site.Free, site.Complete, site.Weight})
-		}
+		limitingPool, isLimited := ancestors[pool.LimitingAncestor]
+		pool.AddsUpToLimit = addsUpToLimit(&distribution) && (!isLimited || addsUpToLimit(&limitingPool))
+		pool.Sites = listShares(distribution.Sites, limitingPool.Sites)
 		document.Pools = append(document.Pools, pool)
 	}
 	dashboard.ranking.forgetPools(slices.DeleteFunc(names, func(name string) bool {
@@ -77,17 +83,43 @@ func (dashboard *Dashboard) GetPools(filter string, pageIndex int) Pools {
 	return document
 }
 
+// addsUpToLimit allows for the units in flight during a sale. That allowance stays below the reserve of an idle site.
+func addsUpToLimit(pool *poolview.Distribution) bool {
+	unaccountedUnits := pool.Limit - pool.Allocated
+	for _, site := range pool.Sites {
+		unaccountedUnits -= site.Free
+	}
+	return pool.Limit > 0 && float64(unaccountedUnits) <= min(pool.AttemptRate, float64(pool.Limit)/1000)
+}
+
+// listShares takes the weights from ownSites, and the units from limitingSites unless that is empty.
+func listShares(ownSites, limitingSites []poolview.SiteShare) (shares []PoolShare) {
+	for index, site := range ownSites {
+		share := PoolShare{site.Free, site.Complete, site.Weight}
+		if index < len(limitingSites) {
+			share.Free, share.IsComplete = limitingSites[index].Free, limitingSites[index].Complete
+		}
+		shares = append(shares, share)
+	}
+	return shares
+}
+
+// foldName decomposes accents, so that both Unicode forms of a name match.
+func foldName(name string) string { return norm.NFD.String(strings.ToLower(name)) }
+
 func selectNames(busiestNames, allNames []string, filter string) (names []string) {
-	substring, isSelected := strings.ToLower(strings.TrimSpace(filter)), map[string]bool{}
+	substring, isSelected := foldName(strings.TrimSpace(filter)), map[string]bool{}
 	for index, name := range slices.Concat(busiestNames, allNames) {
-		if !isSelected[name] && strings.Contains(strings.ToLower(name), substring) {
+		if !isSelected[name] && strings.Contains(foldName(name), substring) {
 			names = append(names, name)
 		}
 		if index < len(busiestNames) {
 			isSelected[name] = true
 		}
 	}
-	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(rankMatch(left, filter), rankMatch(right, filter)) })
+	if filter != "" {
+		slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(rankMatch(left, filter), rankMatch(right, filter)) })
+	}
 	return names
 }
 
@@ -96,7 +128,7 @@ func rankMatch(name, filter string) int {
 	switch {
 	case name == filter:
 		return 0
-	case strings.EqualFold(name, strings.TrimSpace(filter)):
+	case foldName(name) == foldName(strings.TrimSpace(filter)):
 		return 1
 	default:
 		return 2

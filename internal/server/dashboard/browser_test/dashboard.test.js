@@ -56,6 +56,23 @@ async function waitForText(page, selector, expected) {
 
 /**
  * @param {Page} page
+ * @returns {Promise<string>} One line per pool, with "|" between its cells.
+ */
+function readRows(page) {
+  return page.locator("#pools tr + tr").evaluateAll((rows) => rows.map((row) => [...row.children].map((cell) => cell.textContent).join("|")).join("\n"));
+}
+
+/**
+ * @param {Page} page
+ * @param {RegExp} expected
+ */
+async function waitForRow(page, expected) {
+  let rows = "";
+  await waitUntil(`a row matches ${expected}`, async () => expected.test(rows = await readRows(page))).catch(() => assert.match(rows, expected));
+}
+
+/**
+ * @param {Page} page
  * @param {string} name
  */
 async function clickButton(page, name) {
@@ -196,6 +213,79 @@ describe("a dev cluster", () => {
     await waitForState(/^sold out.*limited by arena$/);
   });
 
+  it("splits the units left under a full parent among the sites", async (test) => {
+    assert.equal(await sendJSON("PUT", `${cluster.urls[0]}/v1/pools/hall`, { limit: 30 }), 201);
+    assert.equal(await sendJSON("PUT", `${cluster.urls[0]}/v1/pools/hall-stalls`, { limit: 115, parent: "hall" }), 201);
+    const page = await openPage(test, cluster.urls[0]);
+    await page.getByLabel("Filter pools by name").fill("hall-stalls");
+    await waitForRow(page, /^hall-stalls\|on salelimited by hall\|0\|30\|0\|0\|115\|\|10\|10\|10$/);
+    assert.equal(await sendJSON("POST", `${cluster.urls[0]}/v1/grants`, { id: "@fra:hall", pool: "hall-stalls", quantity: 30 }), 201);
+    await waitForRow(page, /^hall-stalls\|sold outlimited by hall\|\d+\|0\|30\|0\|115\|\|0\|0\|0$/);
+  });
+
+  it("puts the pool that grants choices before their sold-out options", async (test) => {
+    const names = ["choice-a", "choice-b", "choice-c"];
+    for (const name of names) assert.equal(await sendJSON("PUT", `${cluster.urls[0]}/v1/pools/${name}`, { limit: name === "choice-c" ? 9_000_000 : 30 }), 201);
+    const page = await openPage(test, cluster.urls[0]);
+    await page.getByLabel("Filter pools by name").fill("choice-");
+    await waitUntil("only the selling pool has a request rate", async () => {
+      const requests = Array.from({ length: 30 }, () => ({ op: "grant", id: `@fra:${randomUUID()}`, any_of: names, quantity: 1 }));
+      assert.equal(await sendJSON("POST", `${cluster.urls[0]}/v1/batch`, { requests }), 200);
+      return /^choice-c\|on sale\|[1-9][\d,]+\|.*(\nchoice-[ab]\|sold out\|0\|.*){2}$/.test(await readRows(page));
+    });
+  });
+
+  it("finds a name in either Unicode form", async (test) => {
+    const page = await openPage(test, cluster.urls[0]);
+    for (const [name, filter] of [["Ko\u0308ln", "K\u00d6LN"], ["Z\u00fcrich", "zu\u0308r"]]) {
+      assert.equal(await sendJSON("PUT", `${cluster.urls[0]}/v1/pools/${encodeURIComponent(name)}`, { limit: 1 }), 201);
+      await page.getByLabel("Filter pools by name").fill(filter);
+      await waitForText(page, "#pools-scope", /^1 pool,/);
+      await waitForRow(page, new RegExp(`^${name}\\|`));
+    }
+  });
+
+  it("names a site that may lack a close, and keeps the figures of a pool that it does not hold", async (test) => {
+    const poolsURL = `${cluster.urls[0]}/v1/pools`;
+    for (const [name, body] of Object.entries({
+      "cut-venue": { limit: 900 }, "cut-floor": { limit: 600, parent: "cut-venue" },
+      "cut-later": { limit: 900, opens_at: "2099-03-15T10:00:00Z" }, "cut-local": { limit: 900, site_weights: { fra: 1 } },
+    })) assert.equal(await sendJSON("PUT", `${poolsURL}/${name}`, body), 201);
+    assert.equal(await sendJSON("POST", `${cluster.urls[0]}/v1/grants`, { id: "@fra:local", pool: "cut-local", quantity: 100 }), 201);
+    const page = await openPage(test, cluster.urls[0]);
+    await page.getByLabel("Filter pools by name").fill("cut-");
+    await waitForRow(page, /^cut-local\|on sale\|0\|800\|100\|0\|900\|\|800/m);
+    for (const site of ["fra", "iad"]) await runFault("cut", site, "sfo");
+    try {
+      await sendJSON("POST", `${poolsURL}/cut-venue/close`, { id: "close" });
+      await waitForRow(page, /^cut-venue\|closedsfo may still sell\|/m);
+      await waitForRow(page, /^cut-floor\|closedcut-venue is closedsfo may still sell\|/m);
+      await waitForRow(page, /^cut-local\|on sale\|~0\|≥\s800\|~100\|~0\|~900\|.*\|~0[^|]*$/m);
+      assert.doesNotMatch(await readRows(page), /^cut-later.*may still sell/m);
+    } finally {
+      await runFault("heal");
+    }
+    await waitForRow(page, /^cut-venue\|closed\|/m);
+  });
+
+  it("links the advice for a stopped shard to the runbook", async (test) => {
+    const page = await openPage(test, cluster.urls[2]);
+    await runFault("kill", "sfo-0");
+    try {
+      await waitForText(page, "#findings .action", "Do not stop any running node");
+      await runFault("kill", "sfo-1");
+      await waitForText(page, "#findings .bad h2", "3 of 9 shards stopped selling");
+      const link = page.locator("#findings li").filter({ hasText: "no quorum" }).getByRole("link", { name: "Open the runbook" }).first();
+      const [runbook] = await Promise.all([page.waitForEvent("popup"), link.click()]);
+      await waitForText(runbook, ":target", /^Two dead machines$/);
+      await runbook.close();
+    } finally {
+      await runFault("kill", "sfo-1").catch(() => {}); // It may be dead already.
+      await runFault("start", "sfo-0", "sfo-1");
+    }
+    await waitForText(page, "#findings .good", "9 of 9 shards selling");
+  });
+
   it("filters despite surrounding spaces, and by a very long text", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
     await page.getByLabel("Filter pools by name").fill(" show ");
@@ -236,6 +326,8 @@ describe("a dev cluster", () => {
     await runFault("kill", "sfo-0", "sfo-1");
     await waitForText(page, "#findings .bad h2", "3 of 9 shards stopped selling");
     await waitForText(page, "#findings li:first-child", /sfo\/0, sfo\/1, sfo\/2 .*sfo-0,sfo-1.*Start them/);
+    await page.getByLabel("Filter pools by name").fill("show");
+    await waitForText(page, "#pools-scope", /^1 pool,/);
     await waitForText(page, "#pools td:last-child", /^(~[1-9]|unknown)/);
     assert.equal(await page.locator("#pools td").filter({ hasText: /^~0$/ }).count(), 0);
     await runFault("start", "sfo-0", "sfo-1");
@@ -256,6 +348,7 @@ describe("a dev cluster", () => {
 
   it("cuts a site off, marks its figures, and heals", async (test) => {
     const page = await openPage(test, cluster.urls[0]);
+    await page.getByLabel("Filter pools by name").fill("show");
     await clickButton(page, "cut fra and sfo");
     await waitForText(page, '[data-link="fra sfo"]', "relayed");
     await clickButton(page, "cut iad and sfo");

@@ -60,11 +60,13 @@ export interface Pool {
   awaits_settlement: boolean;
   request_rate: number;
   closed: boolean;
+  closed_by_call: boolean;
   closed_ancestor: string;
   open_channels: string[];
   opens_at_ms: number;
   opening_channel: string;
   complete: boolean;
+  adds_up_to_limit: boolean;
   sites: { free: number; complete: boolean; weight: number }[];
 }
 

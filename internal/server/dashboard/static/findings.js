@@ -45,7 +45,8 @@ function createFinding(finding, shards) {
   const isOutage = shards.some(({ state }) => state === "stopped" || state === "unreachable");
   const item = createElement("li", { class: isOutage ? "bad" : "warning" },
     createElement("p", {}, createElement("strong", {}, names.slice(0, maxNameCount).join(", ") + omission), ` ${finding.problem}`),
-    createElement("p", { class: "action" }, ...markCommands(finding.action), " ", createElement("small", {}, `docs/runbook.md#${finding.runbook}`)));
+    createElement("p", { class: "action" }, ...markCommands(finding.action), " ",
+      createElement("a", { href: `/assets/runbook.md#${finding.runbook}`, target: "_blank" }, "Open the runbook")));
   const problems = shards.flatMap(({ name, positions }) =>
     positions.filter(({ problem }) => problem).map(({ node, problem }) => `${name} on ${node}: ${problem}`));
   if (problems.length > 0) {

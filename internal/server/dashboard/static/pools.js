@@ -44,16 +44,18 @@ function hasEverySite(pool) {
  * @returns {Element}
  */
 function createRow(pool, overview) {
+  // An unreadable site that held none of the pool hides none of its figures.
+  const isRead = pool.sites.every((site) => site.complete || site.free === 0 && pool.adds_up_to_limit);
   /** @type {(label: string, value: number, mark?: string) => Element} */
-  const createPoolCell = (label, value, mark = "~") => createCell(label, value, pool.complete, mark, hasEverySite(pool));
+  const createPoolCell = (label, value, mark = "~") => createCell(label, value, pool.complete, mark, isRead);
   const { label, tone } = describeState(pool);
   // A site that has never been read counts as 0, in the sums too.
-  const [allocated, held] = pool.sites.every((site) => site.complete || site.free > 0) ? [pool.allocated, pool.held] : [0, 0];
+  const [allocated, held] = pool.adds_up_to_limit || pool.sites.every((site) => site.complete || site.free > 0) ? [pool.allocated, pool.held] : [0, 0];
   return createElement("tr", {},
     createElement("th", { scope: "row" }, createElement("bdi", {}, formatName(pool.name))),
     createElement("td", { class: `state ${tone}` }, label,
-      ...listStateNotes(pool).map((note) => createElement("small", {}, note)), ...createExcessNote(pool)),
-    createCell("Requests/s", Math.round(pool.request_rate), hasEverySite(pool)),
+      ...listStateNotes(pool).map((note) => createElement("small", {}, note)), ...createExcessNote(pool), ...createUnreadSiteNote(pool, overview)),
+    createCell("Requests/s", Math.round(pool.request_rate), hasEverySite(pool), "~", isRead),
     createPoolCell("Left", pool.available, "≥\u00a0"),
     createPoolCell("Confirmed", allocated - held),
     createPoolCell("Held", held),
@@ -70,7 +72,7 @@ function createRow(pool, overview) {
  */
 function createSiteCell(pool, siteIndex, overview) {
   const site = pool.sites[siteIndex];
-  const cell = createCell(`Left in ${overview.sites[siteIndex]?.name ?? "a new site"}`, site.free, site.complete);
+  const cell = createCell(`Left in ${getSiteName(overview, siteIndex)}`, site.free, site.complete, "~", pool.adds_up_to_limit);
   cell.classList.add(getSiteClass(siteIndex));
   if (pool.sites.some(({ weight }) => weight > 0)) {
     cell.append(createElement("small", { title: "This site's weight in the pool's placement" }, `weight ${formatInteger(site.weight)}`));
@@ -85,6 +87,26 @@ function createSiteCell(pool, siteIndex, overview) {
 function createExcessNote({ unverified_excess: units }) {
   const title = "The shards report these units beyond Confirmed and Held. An audit shows whether they are oversold or counted twice.";
   return units > 0 ? [createElement("small", { title }, `unverified excess: ${formatInteger(units)}`)] : [];
+}
+
+/**
+ * @param {Overview} overview
+ * @param {number} siteIndex
+ * @returns {string}
+ */
+function getSiteName(overview, siteIndex) {
+  return overview.sites[siteIndex]?.name ?? "a new site";
+}
+
+/**
+ * @param {Pool} pool
+ * @param {Overview} overview
+ * @returns {Element[]} A warning if a close or schedule may not have reached every site.
+ */
+function createUnreadSiteNote(pool, overview) {
+  const names = pool.sites.flatMap((site, index) => site.complete ? [] : [getSiteName(overview, index)]);
+  const title = "A site that cannot be reached sells until it gets the close or schedule. It has it if that call reported no pending sites.";
+  return pool.closed_by_call && names.length > 0 ? [createElement("small", { class: "unread-sites warning", title }, `${names.join(", ")} may still sell`)] : [];
 }
 
 /**
