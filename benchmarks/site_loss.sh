@@ -2,18 +2,17 @@
 # The steps of steps.sh that destroy the first site's data and recover it.
 
 order_pool=site-loss order_writer_count=16 order_seconds=5
-calls_file=$OUTPUT_DIRECTORY/calls.jsonl
+orders_file=$OUTPUT_DIRECTORY/orders.jsonl
 
-# Writer $1 grants one unit at a time until its first failure, and prints each call as a line for `cluster settle`.
+# Writer $1 grants one unit at a time until its first failure, and prints each acknowledged order as a line for `cluster settle`.
 # Writers with an even index wait for the off-site copy.
 write_orders() {
-  local index durabilities=(remote local) id response=''
+  local index durabilities=(remote local) id units="\"pool\":\"$order_pool\",\"quantity\":1"
   for ((index = 0; EPOCHSECONDS <= start_time + order_seconds; index++)); do
     id=@$site:${durabilities[$1 % 2]}-$1-$index
     "$ESCROWD" grant create "$order_pool" 1 --id "$id" --durability "${durabilities[$1 % 2]}" "${remote_flags[@]}" --timeout 2s &>/dev/null ||
-      response=',"response":{"code":"unavailable"}'
-    echo "{\"op\":\"grant\",\"id\":\"$id\",\"pool\":\"$order_pool\",\"quantity\":1$response}"
-    [[ -z $response ]] || return 0
+      return 0
+    echo "{\"id\":\"$id\",$units,\"outcome\":\"granted\",\"state\":\"confirmed\",\"remaining\":1,\"version\":1,\"request\":{$units}}"
   done
 }
 
@@ -22,7 +21,7 @@ send_orders() {
   set_remote_flags "$cluster_directory"
   "$ESCROWD" pool create "$order_pool" 100000 "${remote_flags[@]}"
   sleep_until 0
-  for ((writer = 0; writer < order_writer_count; writer++)); do write_orders "$writer" >>"$calls_file" & done
+  for ((writer = 0; writer < order_writer_count; writer++)); do write_orders "$writer" >>"$orders_file" & done
   wait
 }
 
@@ -32,7 +31,7 @@ count_replays() {
   while read -r id; do
     ((++acknowledged_count))
     if "$ESCROWD" grant create "$order_pool" 1 --id "$id" "${remote_flags[@]}" --timeout 1s 2>&1 | grep '^replayed:' >/dev/null; then ((++replay_count)); fi
-  done < <(grep -v response "$calls_file" | grep -oP "@\w+:$1-[\d-]+" | tail -n 100)
+  done < <(grep -oP "@\w+:$1-[\d-]+" "$orders_file" | tail -n 100)
   echo "durability=$1 latest_acknowledged=$acknowledged_count replayed=$replay_count"
 }
 
@@ -48,7 +47,7 @@ recover_site() {
   echo "recover_s=$SECONDS"
   count_replays remote
   SECONDS=0
-  "$ESCROWD" cluster settle --calls "$calls_file" "${config_flags[@]}" "${remote_flags[@]}" >"$OUTPUT_DIRECTORY/settle.txt"
+  "$ESCROWD" cluster settle --orders "$orders_file" "${config_flags[@]}" "${remote_flags[@]}" >"$OUTPUT_DIRECTORY/settle.txt"
   echo "settle_s=$SECONDS"
   count_replays local
   "$ESCROWD" pool audit-all "${remote_flags[@]}" >"$OUTPUT_DIRECTORY/audit.txt"

@@ -38,7 +38,7 @@ No fix was attempted. `TestKnownBugListedPendingCloseMissesTheSurvivingSite` and
 
 ## One rule instead of those
 
-Each of the rules above guessed whether a line was a replay. They are replaced by [four steps](../spec/settlement.md#sale-calls), and by two changes that remove the need to guess.
+Each of the rules above guessed whether a line was a replay. They are replaced by four steps, which [pool lines](settlement-from-states.md) have since replaced, and by two changes that remove the need to guess.
 
 - **A frozen shard stamps only closes**, whatever it takes its peers for. The node sends the other calls on to a surviving shard, which has every finished call. That ends both bugs of a second recovery.
 - **A restored call goes to the survivors too.** The origin gets it last, so a repeat of an interrupted settlement sees from the origin's sale what is left to send.

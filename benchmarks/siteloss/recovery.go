@@ -70,15 +70,15 @@ func (bed *testbed) measureRecovery(ctx context.Context) error {
 	}
 	err := runTimedSteps(fmt.Sprint("pools=", *poolCount),
 		timedStep{"create", func() error { return bed.createPools(ctx, getPoolLimit) }}, timedStep{"raise", func() error { return bed.sendRaises(ctx) }})
-	callsPath, soldCount := filepath.Join(bed.directory, "calls.jsonl"), 0
+	ordersPath, soldCount := filepath.Join(bed.directory, "orders.jsonl"), 0
 	for index := 0; index < len(counts) && err == nil; index++ {
 		outcomeCount := max(counts[index], soldCount+largePoolCount) // Each large pool then has rights in the site.
 		err = runTimedSteps(fmt.Sprintf("outcomes=%d lost=%d", outcomeCount, *lostCount),
 			timedStep{"sell", func() error { return bed.sendOrders(ctx, soldCount, outcomeCount-soldCount) }},
 			timedStep{"copy", func() error { _, err := bed.waitForCopies(ctx, 0); return err }},
-			timedStep{"destroy", func() error { return bed.destroySite(ctx, outcomeCount, callsPath) }},
+			timedStep{"destroy", func() error { return bed.destroySite(ctx, outcomeCount, ordersPath) }},
 			timedStep{"recover", func() error { return bed.runCommand(ctx, "recover", "--site", bed.clients[0].GetSite()) }},
-			timedStep{"settle", func() error { return bed.runCommand(ctx, "settle", "--calls", callsPath) }},
+			timedStep{"settle", func() error { return bed.runCommand(ctx, "settle", "--orders", ordersPath) }},
 			timedStep{"audit", func() error { return bed.auditPools(ctx, int64(outcomeCount+*lostCount)) }})
 		soldCount = outcomeCount + *lostCount
 	}
@@ -99,14 +99,15 @@ func (bed *testbed) sendRaises(ctx context.Context) error {
 	})
 }
 
-// destroySite sells behind a cut, saves those calls, and restarts the site's nodes on empty disks.
-func (bed *testbed) destroySite(ctx context.Context, outcomeCount int, callsPath string) error {
+// destroySite sells behind a cut, saves those orders, and restarts the site's nodes on empty disks.
+func (bed *testbed) destroySite(ctx context.Context, outcomeCount int, ordersPath string) error {
 	var lines []byte
 	for index := range *lostCount {
 		order := bed.makeOrder(outcomeCount + index)
-		lines = fmt.Appendf(lines, `{"op":"grant","id":%q,"pool":%q,"quantity":1}`+"\n", order.ID, order.Pool)
+		lines = fmt.Appendf(lines, `{"id":%q,"pool":%q,"quantity":1,"outcome":"granted","state":"confirmed","remaining":1,"version":1,"request":{"pool":%[2]q,"quantity":1}}`+"\n",
+			order.ID, order.Pool)
 	}
-	err := errors.Join(os.WriteFile(callsPath, lines, 0o600), bed.cutOffSite(0), bed.sendOrders(ctx, outcomeCount, *lostCount))
+	err := errors.Join(os.WriteFile(ordersPath, lines, 0o600), bed.cutOffSite(0), bed.sendOrders(ctx, outcomeCount, *lostCount))
 	for _, apply := range []func(string) error{bed.KillNode, bed.WipeNode, bed.StartNode} {
 		for _, node := range bed.GetLayout().Sites[0].Nodes {
 			err = errors.Join(err, apply(node.Name))

@@ -1,46 +1,50 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/escrowd/escrowd/internal/cli/orderfile"
 	"github.com/escrowd/escrowd/internal/cluster/config"
-	"github.com/escrowd/escrowd/internal/cluster/credentials"
-	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
-	"github.com/escrowd/escrowd/internal/server/httpapi"
 )
 
+var errCallsFlag = errors.New("--calls was replaced by --orders, whose file has one line per order instead of one per call: its last state as " +
+	"`pool export --json` prints it, plus its request and operation_ids. Export that from your records; see docs/runbook.md#settle")
+
 func addSettleCommand(group *cobra.Command, flags *remoteFlags) {
-	command := &cobra.Command{Use: "settle (--calls FILE | --assume-sold) [--dry-run]", Short: "End the quarantine after a recovery", Args: cobra.NoArgs}
-	command.Long = `End the quarantine after "escrowd cluster recover". The calls in FILE are added to the recovered shards, and the units
-that no grant then holds go on sale again. With --assume-sold they are granted to ids of yours instead. Both can be combined.
+	command := &cobra.Command{Use: "settle [--orders FILE] [--assume-sold] [--dry-run]", Short: "End the quarantine after a recovery", Args: cobra.NoArgs}
+	command.Long = `End the quarantine after "escrowd cluster recover". The recovered shards take the orders of FILE that are newer than their
+records, and the units that no grant then holds go on sale again. With --assume-sold they are granted to ids of yours instead.
+Pass at least one of the two. If every site was lost, each pool ends closed unless its line opens it.
 
 RISK: a settlement can oversell unless two statements are true, which no node can verify:
   1. No retired machine acknowledges anything more.
-  2. FILE has every grant, confirm, extension, amendment and decrease that was acknowledged after KNOWN UNTIL,
+  2. FILE has the last acknowledged state of every order, and every decrease, that has changed after KNOWN UNTIL,
      or after the snapshot if disks were rolled back.
 
 Nothing changes if a line is malformed or contradicts the records, if a pool has a negative surplus, or while a node runs
 without the recovery. It is safe to interrupt, and to repeat with the same file. See docs/runbook.md#recover-and-settle.`
-	var callsPath string
+	var ordersPath string
 	var options disaster.SettleOptions
-	command.Flags().StringVar(&callsPath, "calls", "", "JSON Lines `file` with the shop's writes")
+	command.Flags().StringVar(&ordersPath, "orders", "", "JSON Lines `file` with one line per order, adjustment and pool")
 	command.Flags().BoolVar(&options.AssumesSold, "assume-sold", false, "confirm the unexpired holds, and keep every uncertain unit off sale")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "print the result, and change nothing")
+	command.Flags().String("calls", "", "replaced by --orders")
+	command.Flags().Lookup("calls").Hidden = true
 	group.AddCommand(bindConfigAction(command, func(command *cobra.Command, file *config.File, _ []string) error {
 		coordinator, err := flags.newCoordinator(command.Context(), file)
 		switch {
-		case err != nil:
 		case command.Flags().Changed("calls"):
-			err = readRecordedCalls(callsPath, file, &options)
-		case !options.AssumesSold && !options.IsDryRun:
-			err = errors.New("pass --calls or --assume-sold")
+			err = errCallsFlag
+		case err != nil:
+		case command.Flags().Changed("orders"):
+			options.Lines, err = readOrderFile(ordersPath)
+		case !options.AssumesSold:
+			err = errors.New("pass --orders or --assume-sold")
 		}
 		if err != nil {
 			return err
@@ -53,61 +57,12 @@ without the recovery. It is safe to interrupt, and to repeat with the same file.
 	}))
 }
 
-func readRecordedCalls(path string, file *config.File, options *disaster.SettleOptions) error {
+func readOrderFile(path string) (disaster.Lines, error) {
 	content, err := config.ReadText(path)
 	if err != nil {
-		return fmt.Errorf("--calls: %w", err)
+		return disaster.Lines{}, fmt.Errorf("--orders: %w", err)
 	}
-	if len(bytes.TrimSpace(content)) == 0 {
-		return fmt.Errorf("--calls=%q is empty, as after a failed export; if the shop has sent no write in that time, list any earlier one", path)
-	}
-	tokens := &credentials.TokenList{}
-	if file.Security != nil {
-		if tokens, err = credentials.LoadPossibleSenders(file.ResolvePath(file.Security.TokensFile)); err != nil {
-			return fmt.Errorf("the channels of the tokens are needed: %w", err)
-		}
-	}
-	for index, line := range bytes.Split(content, []byte("\n")) {
-		if len(bytes.TrimSpace(line)) == 0 {
-			continue
-		}
-		call, err := httpapi.ParseRecordedCall(line, file.Cluster)
-		if err != nil {
-			return fmt.Errorf("%s:%d: %w", path, index+1, err)
-		}
-		if call.RefusedRequest != nil {
-			options.RefusedRequests = append(options.RefusedRequests, *call.RefusedRequest)
-		}
-		if call.HasEffect {
-			options.Calls = append(options.Calls, disaster.RecordedCall{
-				ImportedCall: call.ImportedCall, LineNumber: index + 1, PossibleChannels: listPossibleChannels(tokens, &call), RefusedRequest: call.RefusedRequest,
-			})
-		}
-	}
-	options.SharedScopes = listSharedScopes(tokens)
-	return nil
-}
-
-func listSharedScopes(tokens *credentials.TokenList) (scopes []protocol.GrantScope) {
-	for _, token := range tokens.Tokens {
-		scope := protocol.GrantScope{PoolPrefix: token.Scope.PoolPrefix, Channel: token.Scope.Channel}
-		if token.Role >= credentials.RoleSell && token.Scope.IDPrefix == "" && scope != (protocol.GrantScope{}) && !slices.Contains(scopes, scope) {
-			scopes = append(scopes, scope)
-		}
-	}
-	return scopes
-}
-
-// listPossibleChannels returns those of the tokens that may have sent the line's grant.
-func listPossibleChannels(tokens *credentials.TokenList, line *httpapi.RecordedLine) (channels []string) {
-	for _, token := range tokens.Tokens {
-		scope := token.Scope
-		if line.OmitsChannel && token.Role >= credentials.RoleSell && scope.Channel != "" && scope.HasID(line.Request.ID) && !slices.Contains(channels, scope.Channel) &&
-			!slices.ContainsFunc(line.Request.ListItems(), func(item protocol.Item) bool { return !scope.HasPool(item.Pool) }) {
-			channels = append(channels, scope.Channel)
-		}
-	}
-	return channels
+	return orderfile.Parse(path, content)
 }
 
 func printSettlement(remote *remote, result *disaster.SettleResult, isUnchanged bool) error {
@@ -120,9 +75,12 @@ func printSettlement(remote *remote, result *disaster.SettleResult, isUnchanged 
 	case len(result.Shards) == 0:
 		remote.command.PrintErrln("No shard waits for a settlement.")
 	case isUnchanged:
-		remote.command.PrintErrf("The shards lack %d of the calls. Nothing was settled.\n", result.ImportedCallCount)
+		remote.command.PrintErrf("The shards lack changes of %d lines. Nothing was settled.\n", result.RestoredCount)
 	default:
-		remote.command.PrintErrf("Imported %d calls, and settled every pool.\n", result.ImportedCallCount)
+		remote.command.PrintErrf("Restored %d lines, and settled every pool.\n", result.RestoredCount)
+	}
+	if result.ClosedPoolCount > 0 {
+		remote.command.PrintErrf("Every site was lost, so the settlement closes the %d pools without a line that has open or windows. Open them with `escrowd pool open`.\n", result.ClosedPoolCount)
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -54,14 +53,7 @@ func makeNonEmptySetter(target *string) func(string) error {
 func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke NAME", Short: "Delete a token", Args: cobra.ExactArgs(1)}
 	return bindConfigEdit(command, requireSecurity(func(command *cobra.Command, file *config.File, arguments []string) error {
-		var scopeErr error // It must not keep the token valid.
-		err := editTokens(command, file, func(tokens *credentials.TokenList) error {
-			if err := tokens.SaveRevokedScope(file.ResolvePath(file.Security.TokensFile), arguments[0]); err != nil {
-				scopeErr = fmt.Errorf("the token is revoked, but a settlement will not know its scope: %w", err)
-			}
-			return tokens.RevokeToken(arguments[0])
-		})
-		return cmp.Or(err, scopeErr)
+		return editTokens(command, file, func(tokens *credentials.TokenList) error { return tokens.RevokeToken(arguments[0]) })
 	}))
 }
 

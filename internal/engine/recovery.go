@@ -112,7 +112,7 @@ func (engine *Engine) executeNodeStep(origin callOrigin, request *protocol.Recov
 		if report.Logs, isComplete = engine.listStoredLogs(); !isComplete {
 			report.Problem = "it is still retiring a replica, or verifying an off-site copy"
 		}
-		report.HolderRecords, report.ImportVersion = engine.copies.ListHolderRecords(), protocol.ImportVersion
+		report.HolderRecords = engine.copies.ListHolderRecords()
 		report.Data = engine.describeNodeData()
 		report.MaxClusterVersion = engine.versionGate.supported.Max
 		report.CopyAges = append(engine.copies.ListCopyAges(engine.now.Monotonic), engine.replicas.ListRetiredLogAges(engine.now.Monotonic)...)

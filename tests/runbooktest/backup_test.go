@@ -34,8 +34,10 @@ func TestRestoreWholeCluster(t *testing.T) {
 	requireStep("escrowd cluster recover --site fra,iad,sin --from credentials", 1, "has not written it")
 	requireStep("escrowd cluster recover --site fra,iad,sin --timeout 1s || { copy_files && escrowd cluster recover --site fra,iad,sin; }", 1, "--from", "--accept-loss")
 	f.runBlock("Restore", "fra/0 17 true", "sin/2 17 true")
-	requireStep(": >calls.jsonl; escrowd cluster settle --calls calls.jsonl", 1, "is empty")
-	requireStep(`echo '{"op":"create","pool":"parking","limit":90}' >calls.jsonl; escrowd cluster settle --calls calls.jsonl`, 0, "settled every pool")
+	requireStep(": >orders.jsonl; escrowd cluster settle --orders orders.jsonl", 1, "is empty")
+	requireStep(`echo '{"name":"parking","limit":90,"open":true}' >orders.jsonl; escrowd cluster settle --orders orders.jsonl`, 0, "settled every pool", "closes the")
+	requireStep("escrowd grant create show-1 1 --id @fra:early", exitRefused, "pool_closed")
+	requireStep("escrowd pool open show-1", 0)
 	f.waitUntilHealthy()
 
 	f.waitForResult("escrowd pool export show-1 --json >show-1.jsonl", 0)

@@ -8,24 +8,30 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 const exitRefused = 2
 
+func formatOrderLine(id, pool string, quantity int) string {
+	units := fmt.Sprintf(`"pool":%q,"quantity":%d`, pool, quantity)
+	return fmt.Sprintf(`{"id":%q,%s,"outcome":"granted","state":"confirmed","remaining":%d,"version":1,"request":{%[2]s}}`, id, units, quantity)
+}
+
 // writeRecords saves the first order of the docs, the load's acknowledged grants, and extraLines.
 func (f *fixture) writeRecords(extraLines ...string) {
-	lines := []string{`{"op":"grant","id":"@fra:order-1","pool":"show-1","quantity":2}`}
+	lines := []string{formatOrderLine("@fra:order-1", "show-1", 2)}
 	for _, source := range idSources {
 		for _, id := range f.load.listGrantedIDs(source) {
-			lines = append(lines, fmt.Sprintf(`{"op":"grant","id":%q,"pool":"show-1","quantity":1}`, id))
+			lines = append(lines, formatOrderLine(id, "show-1", 1))
 		}
 	}
-	f.requireNoError(os.WriteFile(filepath.Join(f.directory, "cluster/calls.jsonl"), []byte(strings.Join(append(lines, extraLines...), "\n")), 0o600))
+	f.requireNoError(os.WriteFile(filepath.Join(f.directory, "cluster/orders.jsonl"), []byte(strings.Join(append(lines, extraLines...), "\n")), 0o600))
 }
 
 func (f *fixture) settleFromRecords(extraLines ...string) {
 	f.t.Helper()
-	f.waitForSymptom("wait for the settlement", "`escrowd cluster settle --calls FILE`", "#recover-and-settle")
+	f.waitForSymptom("wait for the settlement", "`escrowd cluster settle --orders FILE`", "#recover-and-settle")
 	f.writeRecords(extraLines...)
 	f.runBlock("Settle", "settled every pool")
 }
@@ -87,14 +93,18 @@ func TestLostSiteThatWasCutOff(t *testing.T) {
 		f.waitForResult(`{ escrowd pool audit parking --json || true; } | grep -E '"quarantined":([0-9]+,"complete":true,"balanced":true|-[0-9]+,"complete":false,"balanced":false)'`, 0)
 	}
 	requireQuarantine()
-	f.writeRecords(`{"op":"grant","id":"@fra:cart"}`)
-	requireStep("escrowd cluster settle --calls calls.jsonl", 1, "calls.jsonl:", "pool is required")
-	f.writeRecords(`{"op":"grant","id":"@fra:cart","pool":"parking","quantity":83}`)
-	requireStep("escrowd cluster settle --calls calls.jsonl", exitRefused, `pool="parking" has surplus=-`)
+	f.writeRecords(`{"id":"@fra:cart","outcome":"sold_out","request":{}}`)
+	requireStep("escrowd cluster settle --orders orders.jsonl", 1, "orders.jsonl:", "pool is required")
+	f.writeRecords(formatOrderLine("@fra:cart", "parking", 83))
+	requireStep("escrowd cluster settle --orders orders.jsonl", exitRefused, `pool="parking" has surplus=-`)
 	requireQuarantine()
 
-	f.settleFromRecords(`{"op":"confirm","grant_id":"@fra:cart"}`, `{"op":"grant","id":"@fra:hold","pool":"parking","quantity":2,"ttl_ms":3600000}`,
-		`{"op":"grant","id":"@fra:cart","items":[{"pool":"show-1","quantity":3},{"pool":"parking","quantity":5}],"ttl_ms":3600000}`)
+	requireStep("escrowd cluster settle --calls calls.jsonl", 1, "--calls was replaced by --orders")
+	f.settleFromRecords(
+		fmt.Sprintf(`{"id":"@fra:hold","pool":"parking","quantity":2,"outcome":"granted","state":"held","remaining":2,"expires_at":%q,"version":1,`+
+			`"request":{"pool":"parking","quantity":2,"ttl_ms":3600000}}`, time.Now().Add(time.Hour).Format(time.RFC3339)),
+		`{"id":"@fra:cart","outcome":"granted","state":"confirmed","items":[{"pool":"parking","quantity":5,"remaining":5},{"pool":"show-1","quantity":3,"remaining":3}],"version":2,`+
+			`"request":{"items":[{"pool":"show-1","quantity":3},{"pool":"parking","quantity":5}],"ttl_ms":3600000}}`)
 	f.runBlock("Settle", "No shard waits")
 	f.startFormerMachines(0, 1, 2)
 	requireStep(cart+"; escrowd grant get @fra:cart; escrowd grant confirm @fra:hold", 0, "confirmed")

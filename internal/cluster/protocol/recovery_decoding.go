@@ -20,7 +20,7 @@ const (
 )
 
 // poolNameFields are the fields, of any type in a step, whose strings are names of pools.
-var poolNameFields = map[string]bool{"Pool": true, "Pools": true, "Ancestors": true, "Lineages": true, "DeletedPools": true}
+var poolNameFields = map[string]bool{"Pool": true, "Pools": true, "Ancestors": true, "Lineages": true, "DeletedPools": true, "RefusedPool": true}
 
 // DecodeRecoveryStep decodes and validates a step from outside the cluster, with memory in proportion to len(body).
 func DecodeRecoveryStep(body []byte) (request Request, err error) {

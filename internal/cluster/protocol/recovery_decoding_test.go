@@ -60,7 +60,7 @@ func TestStepWithForeignFieldOrLongNameIsRefused(t *testing.T) {
 		{Operation: OperationRecoverShard, IsRemote: true, Query: &Query{Recovery: &RecoveryRequest{}}},
 		{Operation: OperationRecoverShard, Query: &Query{Recovery: &RecoveryRequest{Settlements: []Settlement{{Pool: longName}}}}},
 		{Operation: OperationRecoverShard, Query: &Query{Recovery: &RecoveryRequest{Imports: []Import{{Lineages: [][]string{{longName}}}}}}},
-		{Operation: OperationRecoverShard, Query: &Query{Recovery: &RecoveryRequest{Imports: []Import{{ID: strings.Repeat("x", 70_000)}}}}},
+		{Operation: OperationRecoverShard, Query: &Query{Recovery: &RecoveryRequest{Imports: []Import{{Request: Request{ID: strings.Repeat("x", 70_000)}}}}}},
 	} {
 		body, _ := request.MarshalMsg(nil)
 		if _, err := DecodeRecoveryStep(body); err == nil {
@@ -70,14 +70,14 @@ func TestStepWithForeignFieldOrLongNameIsRefused(t *testing.T) {
 }
 
 func FuzzDecodeRecoveryStep(f *testing.F) {
-	valid := encodeStep(RecoveryRequest{Step: RecoveryStepImport, Cursor: "END", Imports: []Import{{ID: "id", Calls: []ImportedCall{{Response: &Response{}}}}}})
+	valid := encodeStep(RecoveryRequest{Step: RecoveryStepImport, Cursor: "END", Imports: []Import{{Request: Request{ID: "id"}, State: &OrderState{}}}})
 	prefix, _, _ := bytes.Cut(valid, []byte("END"))
 	importsStart := slices.Concat(prefix, []byte("END"))
-	callsStart := slices.Concat(importsStart, msgp.AppendArrayHeader(nil, 1), msgp.AppendArrayHeader(nil, 2), msgp.AppendString(nil, ""))
+	operationIDsStart := slices.Concat(importsStart, msgp.AppendArrayHeader(nil, 1), msgp.AppendArrayHeader(nil, 3), msgp.AppendArrayHeader(nil, 0), msgp.AppendNil(nil))
 	f.Add(valid)
-	f.Add(bytes.Repeat(slices.Concat(callsStart, msgp.AppendArrayHeader(nil, 1<<20), msgp.AppendArrayHeader(nil, 1)), 4))
-	f.Add(bytes.Repeat(slices.Concat(callsStart, msgp.AppendArrayHeader(nil, 1), msgp.AppendArrayHeader(nil, 1)), 1000))
-	f.Add(slices.Concat(callsStart, msgp.AppendArrayHeader(nil, 1<<18), bytes.Repeat(msgp.AppendArrayHeader(nil, 0), 1<<18+100)))
+	f.Add(bytes.Repeat(slices.Concat(operationIDsStart, msgp.AppendArrayHeader(nil, 1<<20), msgp.AppendArrayHeader(nil, 1)), 4))
+	f.Add(bytes.Repeat(slices.Concat(operationIDsStart, msgp.AppendArrayHeader(nil, 1), msgp.AppendArrayHeader(nil, 1)), 1000))
+	f.Add(slices.Concat(operationIDsStart, msgp.AppendArrayHeader(nil, 1<<18), bytes.Repeat(msgp.AppendArrayHeader(nil, 0), 1<<18+100)))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

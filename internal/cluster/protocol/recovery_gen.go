@@ -13,934 +13,6 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z HoldAction) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *HoldAction) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = HoldAction(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z HoldAction) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Import) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
-	o = msgp.AppendString(o, z.ID)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
-	for za0001 := range z.Calls {
-		o, err = z.Calls[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Calls", za0001)
-			return
-		}
-	}
-	o = msgp.AppendUint8(o, uint8(z.HoldAction))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Lineages)))
-	for za0002 := range z.Lineages {
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Lineages[za0002])))
-		for za0003 := range z.Lineages[za0002] {
-			o = msgp.AppendString(o, z.Lineages[za0002][za0003])
-		}
-	}
-	o = msgp.AppendBool(o, z.OmitsParents)
-	o = msgp.AppendBool(o, z.IsProbe)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedPools)))
-	for za0004 := range z.DeletedPools {
-		o = msgp.AppendString(o, z.DeletedPools[za0004])
-	}
-	o = msgp.AppendBool(o, z.ContinuesRecord)
-	o = msgp.AppendBool(o, z.MayBeCompacted)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.PossibleChannels)))
-	for za0005 := range z.PossibleChannels {
-		o = msgp.AppendString(o, z.PossibleChannels[za0005])
-	}
-	o = msgp.AppendUint64(o, z.CallsHash)
-	o = msgp.AppendInt(o, z.FirstCallIndex)
-	o = msgp.AppendBool(o, z.HasMoreCalls)
-	o = msgp.AppendBool(o, z.AssumesSold)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.LostEventPools)))
-	for za0006 := range z.LostEventPools {
-		o = msgp.AppendString(o, z.LostEventPools[za0006])
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.SharedScopes)))
-	for za0007 := range z.SharedScopes {
-		o, err = z.SharedScopes[za0007].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "SharedScopes", za0007)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Import) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.ID, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Calls")
-			return
-		}
-		if zb0002 > z5bbecee9limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Calls) >= int(zb0002) {
-			z.Calls = (z.Calls)[:zb0002]
-		} else {
-			z.Calls = make([]ImportedCall, zb0002)
-		}
-		for za0001 := range z.Calls {
-			bts, err = z.Calls[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Calls", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint8
-			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HoldAction")
-				return
-			}
-			z.HoldAction = HoldAction(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lineages")
-			return
-		}
-		if zb0004 > z5bbecee9limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Lineages) >= int(zb0004) {
-			z.Lineages = (z.Lineages)[:zb0004]
-		} else {
-			z.Lineages = make([][]string, zb0004)
-		}
-		for za0002 := range z.Lineages {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lineages", za0002)
-				return
-			}
-			if zb0005 > z5bbecee9limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Lineages[za0002]) >= int(zb0005) {
-				z.Lineages[za0002] = (z.Lineages[za0002])[:zb0005]
-			} else {
-				z.Lineages[za0002] = make([]string, zb0005)
-			}
-			for za0003 := range z.Lineages[za0002] {
-				z.Lineages[za0002][za0003], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lineages", za0002, za0003)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.OmitsParents, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "OmitsParents")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsProbe, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsProbe")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "DeletedPools")
-			return
-		}
-		if zb0006 > z5bbecee9limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.DeletedPools) >= int(zb0006) {
-			z.DeletedPools = (z.DeletedPools)[:zb0006]
-		} else {
-			z.DeletedPools = make([]string, zb0006)
-		}
-		for za0004 := range z.DeletedPools {
-			z.DeletedPools[za0004], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DeletedPools", za0004)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ContinuesRecord, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ContinuesRecord")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MayBeCompacted, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MayBeCompacted")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PossibleChannels")
-			return
-		}
-		if zb0007 > z5bbecee9limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.PossibleChannels) >= int(zb0007) {
-			z.PossibleChannels = (z.PossibleChannels)[:zb0007]
-		} else {
-			z.PossibleChannels = make([]string, zb0007)
-		}
-		for za0005 := range z.PossibleChannels {
-			z.PossibleChannels[za0005], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "PossibleChannels", za0005)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.CallsHash, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CallsHash")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.FirstCallIndex, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FirstCallIndex")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasMoreCalls, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasMoreCalls")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.AssumesSold, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "AssumesSold")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LostEventPools")
-			return
-		}
-		if zb0008 > z5bbecee9limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.LostEventPools) >= int(zb0008) {
-			z.LostEventPools = (z.LostEventPools)[:zb0008]
-		} else {
-			z.LostEventPools = make([]string, zb0008)
-		}
-		for za0006 := range z.LostEventPools {
-			z.LostEventPools[za0006], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LostEventPools", za0006)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SharedScopes")
-			return
-		}
-		if zb0009 > z5bbecee9limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.SharedScopes) >= int(zb0009) {
-			z.SharedScopes = (z.SharedScopes)[:zb0009]
-		} else {
-			z.SharedScopes = make([]GrantScope, zb0009)
-		}
-		for za0007 := range z.SharedScopes {
-			bts, err = z.SharedScopes[za0007].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SharedScopes", za0007)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Import) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.ID) + msgp.ArrayHeaderSize
-	for za0001 := range z.Calls {
-		s += z.Calls[za0001].Msgsize()
-	}
-	s += msgp.Uint8Size + msgp.ArrayHeaderSize
-	for za0002 := range z.Lineages {
-		s += msgp.ArrayHeaderSize
-		for za0003 := range z.Lineages[za0002] {
-			s += msgp.StringPrefixSize + len(z.Lineages[za0002][za0003])
-		}
-	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0004 := range z.DeletedPools {
-		s += msgp.StringPrefixSize + len(z.DeletedPools[za0004])
-	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0005 := range z.PossibleChannels {
-		s += msgp.StringPrefixSize + len(z.PossibleChannels[za0005])
-	}
-	s += msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0006 := range z.LostEventPools {
-		s += msgp.StringPrefixSize + len(z.LostEventPools[za0006])
-	}
-	s += msgp.ArrayHeaderSize
-	for za0007 := range z.SharedScopes {
-		s += z.SharedScopes[za0007].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ImportProbe) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pools)))
-	for za0001 := range z.Pools {
-		o = msgp.AppendString(o, z.Pools[za0001])
-	}
-	o = msgp.AppendBool(o, z.IsPermanent)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierPools)))
-	for za0002 := range z.EarlierPools {
-		o = msgp.AppendString(o, z.EarlierPools[za0002])
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.IsSaved)))
-	for za0003 := range z.IsSaved {
-		o = msgp.AppendBool(o, z.IsSaved[za0003])
-	}
-	o = msgp.AppendBool(o, z.IsSoldOut)
-	o = msgp.AppendBool(o, z.HasEarlyRefusal)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ImportProbe) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pools")
-			return
-		}
-		if zb0002 > z5bbecee9limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Pools) >= int(zb0002) {
-			z.Pools = (z.Pools)[:zb0002]
-		} else {
-			z.Pools = make([]string, zb0002)
-		}
-		for za0001 := range z.Pools {
-			z.Pools[za0001], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pools", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsPermanent, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsPermanent")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "EarlierPools")
-			return
-		}
-		if zb0003 > z5bbecee9limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.EarlierPools) >= int(zb0003) {
-			z.EarlierPools = (z.EarlierPools)[:zb0003]
-		} else {
-			z.EarlierPools = make([]string, zb0003)
-		}
-		for za0002 := range z.EarlierPools {
-			z.EarlierPools[za0002], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "EarlierPools", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsSaved")
-			return
-		}
-		if zb0004 > z5bbecee9limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.IsSaved) >= int(zb0004) {
-			z.IsSaved = (z.IsSaved)[:zb0004]
-		} else {
-			z.IsSaved = make([]bool, zb0004)
-		}
-		for za0003 := range z.IsSaved {
-			z.IsSaved[za0003], bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "IsSaved", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsSoldOut, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsSoldOut")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasEarlyRefusal, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasEarlyRefusal")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ImportProbe) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Pools {
-		s += msgp.StringPrefixSize + len(z.Pools[za0001])
-	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0002 := range z.EarlierPools {
-		s += msgp.StringPrefixSize + len(z.EarlierPools[za0002])
-	}
-	s += msgp.ArrayHeaderSize + (len(z.IsSaved) * (msgp.BoolSize)) + msgp.BoolSize + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ImportResult) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
-	o = msgp.AppendString(o, z.Conflict)
-	o = msgp.AppendInt(o, z.CallIndex)
-	o = msgp.AppendInt(o, z.AddedCount)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Items)))
-	for za0001 := range z.Items {
-		o, err = z.Items[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Items", za0001)
-			return
-		}
-	}
-	o = msgp.AppendInt64(o, z.HeldUntilMillis)
-	o = msgp.AppendUint32(o, z.Claim)
-	o = msgp.AppendBool(o, z.IsOverdue)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.ReturnedItems)))
-	for za0002 := range z.ReturnedItems {
-		o, err = z.ReturnedItems[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "ReturnedItems", za0002)
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.HasUnknownExpiry)
-	if z.Probe == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Probe.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Probe")
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.LacksEarlierCalls)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.OperatorGrants)))
-	for za0003 := range z.OperatorGrants {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.OperatorGrants[za0003].ID)
-		o = msgp.AppendString(o, z.OperatorGrants[za0003].Pool)
-		o = msgp.AppendInt64(o, z.OperatorGrants[za0003].Quantity)
-	}
-	o = msgp.AppendUint32(o, z.ClaimedAfterRecovery)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ImportResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Conflict, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Conflict")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.CallIndex, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CallIndex")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.AddedCount, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "AddedCount")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Items")
-			return
-		}
-		if zb0002 > z5bbecee9limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Items) >= int(zb0002) {
-			z.Items = (z.Items)[:zb0002]
-		} else {
-			z.Items = make([]Item, zb0002)
-		}
-		for za0001 := range z.Items {
-			bts, err = z.Items[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Items", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HeldUntilMillis, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HeldUntilMillis")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Claim, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Claim")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsOverdue, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsOverdue")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ReturnedItems")
-			return
-		}
-		if zb0003 > z5bbecee9limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.ReturnedItems) >= int(zb0003) {
-			z.ReturnedItems = (z.ReturnedItems)[:zb0003]
-		} else {
-			z.ReturnedItems = make([]Item, zb0003)
-		}
-		for za0002 := range z.ReturnedItems {
-			bts, err = z.ReturnedItems[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ReturnedItems", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasUnknownExpiry, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasUnknownExpiry")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Probe = nil
-		} else {
-			if z.Probe == nil {
-				z.Probe = new(ImportProbe)
-			}
-			bts, err = z.Probe.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Probe")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.LacksEarlierCalls, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LacksEarlierCalls")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "OperatorGrants")
-			return
-		}
-		if zb0004 > z5bbecee9limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.OperatorGrants) >= int(zb0004) {
-			z.OperatorGrants = (z.OperatorGrants)[:zb0004]
-		} else {
-			z.OperatorGrants = make([]OperatorGrant, zb0004)
-		}
-		for za0003 := range z.OperatorGrants {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "OperatorGrants", za0003)
-				return
-			}
-			for zb0005 > 0 {
-				z.OperatorGrants[za0003].ID, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "OperatorGrants", za0003, "ID")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.OperatorGrants[za0003].Pool, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "OperatorGrants", za0003, "Pool")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.OperatorGrants[za0003].Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "OperatorGrants", za0003, "Quantity")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ClaimedAfterRecovery, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ClaimedAfterRecovery")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ImportResult) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Conflict) + msgp.IntSize + msgp.IntSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Items {
-		s += z.Items[za0001].Msgsize()
-	}
-	s += msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0002 := range z.ReturnedItems {
-		s += z.ReturnedItems[za0002].Msgsize()
-	}
-	s += msgp.BoolSize
-	if z.Probe == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Probe.Msgsize()
-	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0003 := range z.OperatorGrants {
-		s += 1 + msgp.StringPrefixSize + len(z.OperatorGrants[za0003].ID) + msgp.StringPrefixSize + len(z.OperatorGrants[za0003].Pool) + msgp.Int64Size
-	}
-	s += msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ImportedCall) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Request.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Request")
-		return
-	}
-	if z.Response == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Response.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Response")
-			return
-		}
-	}
-	o = msgp.AppendInt(o, z.LineNumber)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ImportedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Request.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Request")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Response = nil
-		} else {
-			if z.Response == nil {
-				z.Response = new(Response)
-			}
-			bts, err = z.Response.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Response")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.LineNumber, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LineNumber")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ImportedCall) Msgsize() (s int) {
-	s = 1 + z.Request.Msgsize()
-	if z.Response == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Response.Msgsize()
-	}
-	s += msgp.IntSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *NodeData) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1042,68 +114,6 @@ func (z *NodeData) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z OperatorGrant) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.ID)
-	o = msgp.AppendString(o, z.Pool)
-	o = msgp.AppendInt64(o, z.Quantity)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *OperatorGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.ID, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Pool, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pool")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Quantity, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Quantity")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z OperatorGrant) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.StringPrefixSize + len(z.Pool) + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z RecoveryPhase) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -1134,8 +144,8 @@ func (z RecoveryPhase) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryPool) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Pool)
 	o = msgp.AppendInt64(o, z.CreatedLimit)
 	o = msgp.AppendBool(o, z.IsDeleted)
@@ -1154,7 +164,6 @@ func (z *RecoveryPool) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendInt64(o, z.CompactedPurgeMillis)
 	return
 }
 
@@ -1262,14 +271,6 @@ func (z *RecoveryPool) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.CompactedPurgeMillis, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CompactedPurgeMillis")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1290,15 +291,14 @@ func (z *RecoveryPool) Msgsize() (s int) {
 	} else {
 		s += z.Sale.Msgsize()
 	}
-	s += msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendString(o, z.Problem)
 	o = msgp.AppendBool(o, z.IsFinal)
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
@@ -1369,7 +369,6 @@ func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint32(o, z.ImportVersion)
 	o = msgp.AppendUint8(o, uint8(z.MaxClusterVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CopyAges)))
 	for za0008 := range z.CopyAges {
@@ -1389,10 +388,6 @@ func (z *RecoveryReport) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Data")
 			return
 		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlyDeletionPools)))
-	for za0009 := range z.EarlyDeletionPools {
-		o = msgp.AppendString(o, z.EarlyDeletionPools[za0009])
 	}
 	return
 }
@@ -1684,7 +679,7 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Raises) >= int(zb0011) {
 			z.Raises = (z.Raises)[:zb0011]
 		} else {
-			z.Raises = make([]ImportedCall, zb0011)
+			z.Raises = make([]Request, zb0011)
 		}
 		for za0007 := range z.Raises {
 			bts, err = z.Raises[za0007].UnmarshalMsg(bts)
@@ -1692,14 +687,6 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Raises", za0007)
 				return
 			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ImportVersion, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ImportVersion")
-			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1776,31 +763,6 @@ func (z *RecoveryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0014 uint32
-		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "EarlyDeletionPools")
-			return
-		}
-		if zb0014 > z5bbecee9limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.EarlyDeletionPools) >= int(zb0014) {
-			z.EarlyDeletionPools = (z.EarlyDeletionPools)[:zb0014]
-		} else {
-			z.EarlyDeletionPools = make([]string, zb0014)
-		}
-		for za0009 := range z.EarlyDeletionPools {
-			z.EarlyDeletionPools[za0009], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "EarlyDeletionPools", za0009)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1845,7 +807,7 @@ func (z *RecoveryReport) Msgsize() (s int) {
 	for za0007 := range z.Raises {
 		s += z.Raises[za0007].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint8Size + msgp.ArrayHeaderSize
+	s += msgp.Uint8Size + msgp.ArrayHeaderSize
 	for za0008 := range z.CopyAges {
 		s += z.CopyAges[za0008].Msgsize()
 	}
@@ -1855,18 +817,14 @@ func (z *RecoveryReport) Msgsize() (s int) {
 	} else {
 		s += z.Data.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize
-	for za0009 := range z.EarlyDeletionPools {
-		s += msgp.StringPrefixSize + len(z.EarlyDeletionPools[za0009])
-	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendUint64(o, z.RecoveriesHash)
 	o, err = z.Log.MarshalMsg(o)
@@ -1894,7 +852,6 @@ func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.CompactedGeneration)
-	o = msgp.AppendUint32(o, z.ImportVersion)
 	o, err = z.KnownUntilLimit.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "KnownUntilLimit")
@@ -2040,14 +997,6 @@ func (z *RecoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ImportVersion, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ImportVersion")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		bts, err = z.KnownUntilLimit.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "KnownUntilLimit")
@@ -2098,7 +1047,7 @@ func (z *RecoveryRequest) Msgsize() (s int) {
 	for za0002 := range z.Settlements {
 		s += z.Settlements[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint32Size + z.KnownUntilLimit.Msgsize() + msgp.Uint8Size + msgp.Int64Size
+	s += msgp.Uint64Size + z.KnownUntilLimit.Msgsize() + msgp.Uint8Size + msgp.Int64Size
 	return
 }
 

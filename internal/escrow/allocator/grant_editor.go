@@ -51,6 +51,7 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 		}
 	case isHeld && editor.isLateDuringGrace(current, &record):
 		editor.Network.Respond(editor.shard, current.caller, nil) // Its router repeats it, until a timely call or the expiry has decided it.
+	case editor.conflictsWithLostResult(current, &record):
 	case operation == protocol.OperationConfirm:
 		editor.executeConfirm(current, &record)
 	case operation == protocol.OperationExtend:
@@ -64,6 +65,15 @@ func (editor *grantEditor) executeOnGrant(current *call) {
 	default:
 		editor.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Grant: record.Describe(id)})
 	}
+}
+
+// conflictsWithLostResult reports whether it has completed the call.
+func (editor *grantEditor) conflictsWithLostResult(current *call, record *ledger.Record) bool {
+	isConflict, err := editor.ledger.RestoreLostResult(&current.request, record)
+	if isConflict {
+		editor.calls.completeWithCode(current, protocol.CodeIDConflict)
+	}
+	return isConflict || editor.recordError(err)
 }
 
 func (editor *grantEditor) executeConfirm(current *call, record *ledger.Record) {

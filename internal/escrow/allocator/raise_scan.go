@@ -30,15 +30,11 @@ func (inheritor *inheritor) listRaises(cursor string, report *protocol.RecoveryR
 	}
 	firstIndex, _ := slices.BinarySearchFunc(scan.raises, offset, func(raise ledger.MintedRaise, offset int64) int { return cmp.Compare(raise.Offset, offset) })
 	for _, raise := range scan.raises[firstIndex:] {
-		if len(report.Raises)+len(report.EarlyDeletionPools) == rowsPerRecoveryPage {
+		if len(report.Raises) == rowsPerRecoveryPage {
 			report.NextCursor = strconv.FormatInt(raise.Offset, 10)
 			return
 		}
-		if raise.Request.Operation == protocol.OperationDeletePool {
-			report.EarlyDeletionPools = append(report.EarlyDeletionPools, raise.Request.Pool)
-		} else {
-			report.Raises = append(report.Raises, protocol.ImportedCall{Request: raise.Request})
-		}
+		report.Raises = append(report.Raises, raise.Request)
 	}
 	if scan.offset < scan.requiredLength {
 		report.NextCursor = strconv.FormatInt(max(offset, scan.offset), 10)
@@ -53,7 +49,7 @@ func (inheritor *inheritor) scanRaises() {
 	page := &ledger.MintedRaises{}
 	inheritor.scanPage(scan.offset, scan.requiredLength, page.AddRecord, func(endOffset int64) error {
 		hasIntactHome := func(raise ledger.MintedRaise) bool {
-			return raise.Request.Operation == protocol.OperationAdjust && inheritor.getHomeRecoveryNumber(raise.Request.ID) == 0
+			return inheritor.getHomeRecoveryNumber(raise.Request.ID) == 0
 		}
 		scan.raises, scan.offset = append(scan.raises, slices.DeleteFunc(*page, hasIntactHome)...), endOffset
 		return nil

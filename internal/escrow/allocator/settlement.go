@@ -27,8 +27,6 @@ type settler struct {
 	sales    *saleController
 	// leasesEndAt is when every lease from before the last shard's fence has expired, or 0 if that is unknown.
 	leasesEndAt time.Duration
-	// pagedImport has the calls so far of an import that spans several requests.
-	pagedImport protocol.Import
 }
 
 func (settler *settler) executeStep(current *call) {
@@ -44,8 +42,6 @@ func (settler *settler) executeStep(current *call) {
 		settler.finishCopy(request, report)
 	case settler.ledger.GetPhase().IsInheriting():
 		report.Problem = "it has not inherited its records; repeat `escrowd cluster recover`"
-	case settler.ledger.GetPhase() == protocol.PhaseFrozen && isOfOtherCommand(request):
-		report.Problem, report.IsFinal = "it runs another release than this command, whose rules can oversell; settle with the release of its nodes", true
 	default:
 		settler.executeSettlementStep(request, report)
 	}
@@ -57,11 +53,6 @@ func (settler *settler) executeStep(current *call) {
 	settler.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: &protocol.Report{Recovery: report}})
 }
 
-// isOfOtherCommand matches the first step with which the command of another release would change a frozen shard.
-func isOfOtherCommand(request *protocol.RecoveryRequest) bool {
-	return request.Step == protocol.RecoveryStepImport || request.Step == protocol.RecoveryStepSeal && request.ImportVersion != protocol.ImportVersion
-}
-
 func (settler *settler) executeSettlementStep(request *protocol.RecoveryRequest, report *protocol.RecoveryReport) {
 	switch request.Step {
 	case protocol.RecoveryStepReadPools:
@@ -71,7 +62,7 @@ func (settler *settler) executeSettlementStep(request *protocol.RecoveryRequest,
 		report.HoldIDs = slices.DeleteFunc(report.HoldIDs, func(id string) bool { return !settler.isIDFrozen(id) })
 	case protocol.RecoveryStepListRaises:
 		settler.listRaises(request.Cursor, report)
-	case protocol.RecoveryStepImport, protocol.RecoveryStepVerifiedImport:
+	case protocol.RecoveryStepImport:
 		settler.recordError(settler.applyImports(request, report))
 	case protocol.RecoveryStepSeal:
 		if settler.ledger.GetPhase() == protocol.PhaseFrozen {
@@ -118,11 +109,6 @@ func (settler *settler) readPools(cursor string, report *protocol.RecoveryReport
 		if settler.ledger.IsFrozen() && origin == settler.shard {
 			hasCreation, err := settler.ledger.HasCreation(account.Name)
 			part.LacksCreation = !hasCreation && !settler.recordError(err)
-		}
-		if settler.ledger.IsFrozen() && row.IsDeleted {
-			var err error
-			part.CompactedPurgeMillis, err = account.GetCompactedPurgeTime(settler.Cluster.EventRetention)
-			settler.recordError(err)
 		}
 		report.Pools = append(report.Pools, part)
 	}
@@ -188,5 +174,5 @@ func (settler *settler) activateShard() {
 	for _, id := range settler.frozenExpiries {
 		settler.postponedExpiries.Set(id, settler.now.Monotonic)
 	}
-	settler.frozenExpiries, settler.nextInheritedSaleQueries, settler.pagedImport = nil, nil, protocol.Import{}
+	settler.frozenExpiries, settler.nextInheritedSaleQueries = nil, nil
 }

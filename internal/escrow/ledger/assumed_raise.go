@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"strings"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -56,5 +55,5 @@ func (pool *Pool) MayHaveLostMint(claimedAfterRecovery uint32) (bool, error) {
 // change, so it needs no slack.
 func (pool *Pool) RaiseForOperator(request *protocol.Request, claim uint32) protocol.OperatorGrant {
 	pool.IncreaseLimit(request.ID, claim, request.Quantity)
-	return pool.grantToOperator(fmt.Sprintf("%q %q %d", pool.Name, request.ID, request.Operation), request.ID, request.Quantity)
+	return pool.grantToOperator(request, "", request.Quantity)
 }

@@ -25,12 +25,10 @@ func (ledger *Ledger) getAssumedSale() AssumedSaleRecord {
 	return *ledger.assumedSale
 }
 
-func (current *importer) saveAssumedSale() error {
-	if placement := current.placement; current.imported.AssumesSold {
-		current.assumedSale = &AssumedSaleRecord{placement.Cluster.GetRecoveryNumber(placement.Shard), placement.Cluster.FormatIDPrefix(placement.Shard)}
-		current.store.PutRecord(assumedSaleRecordKey, current.encode(current.assumedSale))
-	}
-	return nil
+func (current *importer) saveAssumedSale() {
+	cluster, shard := current.placement.Cluster, current.placement.Shard
+	current.assumedSale = &AssumedSaleRecord{cluster.GetRecoveryNumber(shard), cluster.FormatIDPrefix(shard)}
+	current.store.PutRecord(assumedSaleRecordKey, current.encode(current.assumedSale))
 }
 
 // markAsLaterGrant must precede the first write of a new grant's record.
@@ -52,32 +50,46 @@ func (ledger *Ledger) ReturnToOperator(request *protocol.Request, record *Record
 	if request.Operation == protocol.OperationCancel {
 		record.HasCancelResult, record.IsCancelled = true, true
 	}
-	ledger.returnEachItem(request, record, func(_ Item, change func()) { change() })
+	ledger.returnEachItem(request, record, record.ListReturnedUnits(request), nil, func(_ Item, change func()) { change() })
 }
 
-// returnEachItem makes each item's change through apply. The units of a grant that MayBeResold go to new grants of the operator.
-func (ledger *Ledger) returnEachItem(request *protocol.Request, record *Record, apply func(item Item, change func())) (operatorGrants []protocol.OperatorGrant) {
+// returnEachItem makes each item's change through apply. The units of a grant that MayBeResold go to new grants of the
+// operator, unless listedItems has them.
+func (ledger *Ledger) returnEachItem(
+	request *protocol.Request, record *Record, itemUnits []int64, listedItems []protocol.Item, apply func(item Item, change func()),
+) (operatorGrants []protocol.OperatorGrant) {
 	items, changeID, mayBeResold := slices.Collect(record.RangeItems), record.GetChangeID(request), ledger.MayBeResold(request.ID, record)
 	version := record.Version
-	for index, units := range record.ListReturnedUnits(request) {
+	for index, units := range itemUnits {
 		if units <= 0 {
 			continue
 		}
 		apply(items[index], func() {
 			pool := ledger.GetPool(items[index].Pool)
 			record.Version = version // All items are one change.
-			if pool.Release(request.ID, record, units, ReturnEventTypes[request.Operation], changeID); mayBeResold && !pool.IsDeleted() {
-				cause := fmt.Sprintf("%q %q %d %q", pool.Name, request.ID, request.Operation, changeID)
-				operatorGrants = append(operatorGrants, pool.grantToOperator(cause, request.ID, units))
+			pool.Release(request.ID, record, units, ReturnEventTypes[request.Operation], changeID)
+			if units := takeUnlistedUnits(listedItems, pool.Name, units); mayBeResold && units > 0 && !pool.IsDeleted() {
+				operatorGrants = append(operatorGrants, pool.grantToOperator(request, changeID, units))
 			}
 		})
 	}
 	return operatorGrants
 }
 
-// grantToOperator derives an unused id from cause. The grant's reference names the one that has returned the units.
-func (pool *Pool) grantToOperator(cause, formerID string, units int64) protocol.OperatorGrant {
-	ledger, record := pool.ledger, Record{Pool: pool.Name, Quantity: units, Reference: formerID}
+// takeUnlistedUnits subtracts up to units of pool from listedItems, and returns the rest.
+func takeUnlistedUnits(listedItems []protocol.Item, pool string, units int64) int64 {
+	for index, item := range listedItems {
+		if item.Pool == pool {
+			listedItems[index].Quantity, units = max(item.Quantity-units, 0), max(units-item.Quantity, 0)
+		}
+	}
+	return units
+}
+
+// grantToOperator derives an unused id from the request that has freed the units. The grant's reference is that request's id.
+func (pool *Pool) grantToOperator(request *protocol.Request, changeID string, units int64) protocol.OperatorGrant {
+	ledger, record := pool.ledger, Record{Pool: pool.Name, Quantity: units, Reference: request.ID}
+	cause := fmt.Sprintf("%q %q %d %q %d", pool.Name, request.ID, request.Operation, changeID, units)
 	if pool.HasParent() { // Each ancestor gets its own.
 		record.editOrder().OmitsParents = true
 	}

@@ -64,12 +64,8 @@ type MintedRaise struct {
 // MintedRaises is in the order of the record log. Filling it needs no event loop.
 type MintedRaises []MintedRaise
 
-// AddRecord gives a raise of formats 1 to 5 no pool and no units, which its record lacks. It also adds each result of
-// findEarlyDeletion as an OperationDeletePool, which saves a settlement another scan.
+// AddRecord gives a raise of formats 1 to 5 no pool and no units, which its record lacks.
 func (raises *MintedRaises) AddRecord(stored recordlog.Record) error {
-	if pool, found := findEarlyDeletion(stored); found {
-		*raises = append(*raises, MintedRaise{Request: protocol.Request{Operation: protocol.OperationDeletePool, Pool: pool}, Offset: stored.Offset})
-	}
 	key, isDecision := bytes.CutPrefix(stored.Key, []byte(increaseRecordPrefix))
 	if !isDecision {
 		return nil

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/storage/recordlog"
 )
 
 // GetDeletionResult returns what was saved for a deletion's pool, force and key, or the zero Result.
@@ -25,15 +23,4 @@ func (ledger *Ledger) SaveDeletionResult(request *protocol.Request, result Resul
 // getDeletionResultKey returns the key of a refusal with an empty id.
 func getDeletionResultKey(request *protocol.Request) string {
 	return fmt.Sprintf("%s\x00%s\x00%t\x00%s", refusalRecordPrefix, request.Pool, request.Query.Force, request.Query.DeletionKey)
-}
-
-// findEarlyDeletion returns the pool of a deletion with a key that was refused before that pool's creation. Its repeats get
-// CodePoolNotFound even while the pool exists.
-func findEarlyDeletion(stored recordlog.Record) (pool string, found bool) {
-	key, isDeletion := bytes.CutPrefix(stored.Key, []byte(refusalRecordPrefix+"\x00"))
-	if !isDeletion || !bytes.HasPrefix(stored.Value, []byte{byte(protocol.CodePoolNotFound)}) {
-		return "", false
-	}
-	fields := bytes.Split(key, []byte{0})
-	return string(fields[0]), len(fields) == 3 && len(fields[2]) > 0
 }

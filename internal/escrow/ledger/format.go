@@ -72,12 +72,13 @@ const (
 
 // Only an import, or a shard after an assumed sale, writes these records. A build that does not know them ignores them.
 const (
-	assumedSaleRecordKey      = "\x18" // AssumedSaleRecord
-	laterPoolRecordPrefix     = "\x16" // + pool name: the AssumedSaleRecord at its creation
-	lostEventsRecordPrefix    = "\x17" // + the name of a deleted pool: no body, only a purged event that every reader gets
-	importedLimitRecordPrefix = "\x19" // + pool name, if its first LimitRecord had only the created limit: no value
-	reuseRecordPrefix         = "\x1e" // + id: the pools of the record that the import has replaced, separated by "\x00"
-	channelRecordPrefix       = "\x1f" // + grant id: the channels that a token may have added to its request, separated by "\x00"
+	appliedOperationRecordPrefix = "\x15" // + grant id + "\x00" + a protocol.Operation or 0 + the id of a call whose result is lost: no body
+	assumedSaleRecordKey         = "\x18" // AssumedSaleRecord
+	laterPoolRecordPrefix        = "\x16" // + pool name: the AssumedSaleRecord at its creation
+	lostEventsRecordPrefix       = "\x17" // + the name of a deleted pool: no body, only a purged event that every reader gets
+	importedLimitRecordPrefix    = "\x19" // + pool name, if its first LimitRecord had only the created limit: no value
+	reuseRecordPrefix            = "\x1e" // + id: unused, and written only by release 443e1dfa
+	channelRecordPrefix          = "\x1f" // + grant id: the channels that a token may have added to its request, separated by "\x00". Written only by release 443e1dfa
 )
 
 // Identity tells a shard apart from one that was created again after losing every copy.
@@ -315,7 +316,7 @@ type Order struct {
 	MinQuantity, MaxQuantity int64
 	ChoiceCount              int
 	Choices                  []string `msg:"-"`
-	// OmitsParents is as in protocol.Import.
+	// OmitsParents is set if the grant allocates no units of its pool's ancestors.
 	OmitsParents bool
 	// AssumedSaleNumber is AssumedSaleRecord.RecoveryNumber at the time of the grant. Any grant has an Order if that is not 0.
 	AssumedSaleNumber uint32

@@ -271,7 +271,7 @@ func (ledger *Ledger) finishCartReleases(placement Placement) (err error) {
 			current.record.HasCancelResult, current.record.IsCancelled = true, true
 		}
 		request := row.GetRequest(id)
-		if current.returnItems(&request); current.found && row.Operation == protocol.OperationRelease {
+		if current.returnItems(&request, current.record.ListReturnedUnits(&request)); current.found && row.Operation == protocol.OperationRelease {
 			ledger.SaveRelease(&request, &current.record, row.Units)
 		}
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -90,4 +91,13 @@ func (ledger *Ledger) ResolveScopedID(request *protocol.Request, record *Record,
 		return "", err
 	}
 	return scoped.ID, err
+}
+
+// MayHaveChannel reports whether a settlement of release 443e1dfa has imported record without a channel, although a token may have added channel.
+func (ledger *Ledger) MayHaveChannel(id string, record *Record, channel string) (bool, error) {
+	if channel == "" || record.Channel != "" || record.Outcome == 0 {
+		return false, nil
+	}
+	body, found, err := ledger.getDependentRecord(channelRecordPrefix+id, record)
+	return found && slices.Contains(strings.Split(string(body), "\x00"), channel), err
 }

@@ -1,9 +1,12 @@
 package ledger
 
-import "github.com/escrowd/escrowd/internal/cluster/protocol"
+import (
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/orderstate"
+)
 
 // FirstVersion is the Record.Version of a grant or a refusal as it was decided.
-const FirstVersion = 1
+const FirstVersion = orderstate.FirstVersion
 
 // getNextVersion skips FirstVersion for a record of an earlier release, so that it always means an unchanged decision.
 func (record *Record) getNextVersion() uint64 { return max(record.Version, FirstVersion) + 1 }

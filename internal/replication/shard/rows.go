@@ -63,6 +63,11 @@ func (m *ReplicaManager) CloneCommittedRows(shard topology.ShardID) *rowtable.Ta
 	return m.findReplica(shard).state.rows.Clone()
 }
 
+// GetCommittedRecord reads the record log of a replica that RangeAppliedIndexes visits. It can block on the disk.
+func (m *ReplicaManager) GetCommittedRecord(shard topology.ShardID, key string) (value []byte, found bool, err error) {
+	return m.findReplica(shard).state.records.Get(key)
+}
+
 // RangeChangedRowTables yields the committed rows of each replica that has applied anything since it was last yielded. The
 // caller must neither modify nor keep them.
 func (m *ReplicaManager) RangeChangedRowTables(yield func(topology.ShardID, *rowtable.Table) bool) {

@@ -81,7 +81,7 @@ func (survey *survey) diagnoseShard(id topology.ShardID, newest replicaReport) (
 	case newest.Phase != protocol.PhaseActive:
 		return api.ShardDegraded, api.Finding{
 			Problem: "degraded: earlier ids and quarantined units wait for the settlement",
-			Action:  "Stop the retired machines, export the shop's calls, and run `escrowd cluster settle --calls FILE`.", Runbook: "recover-and-settle",
+			Action:  "Stop the retired machines, export the shop's orders, and run `escrowd cluster settle --orders FILE`.", Runbook: "recover-and-settle",
 		}
 	case len(missingVoters) > 0:
 		return api.ShardDegraded, api.Finding{

@@ -83,20 +83,11 @@ func (c *Coordinator) makeCall(current *task) Call {
 		return Call{current.node, protocol.Request{Operation: protocol.OperationRecoverNode, Query: query}}
 	}
 	nodes := c.listRespondingNodes()
-	switch request.Step {
-	case protocol.RecoveryStepVerifiedImport, protocol.RecoveryStepSeal:
-		request.ImportVersion, nodes = protocol.ImportVersion, slices.DeleteFunc(nodes, c.hasOtherImportVersion)
+	if request.Step == protocol.RecoveryStepImport {
 		request.EarliestWallMillis = c.getEarliestWallMillis()
-	case protocol.RecoveryStepListRaises: // A node of an earlier release would drop EarlyDeletionPools.
-		nodes = slices.DeleteFunc(nodes, c.hasOtherImportVersion)
-	default:
 	}
 	firstIndex, _ := slices.BinarySearch(nodes, c.Cluster.GetPreferredLeader(current.shard))
 	return Call{nodes[(firstIndex+current.failureCount)%len(nodes)], protocol.Request{Operation: protocol.OperationRecoverShard, Query: query}}
-}
-
-func (c *Coordinator) hasOtherImportVersion(node topology.NodeID) bool {
-	return c.nodes[node].ImportVersion != protocol.ImportVersion
 }
 
 func (c *Coordinator) listRespondingNodes() []topology.NodeID {

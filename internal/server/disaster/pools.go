@@ -2,6 +2,7 @@ package disaster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,12 +20,11 @@ type poolSum struct {
 	allocated, quarantined int64
 	// importedUnits is the planned change of quarantined.
 	importedUnits int64
-	// deletionLine is that of the file's first acknowledged deletion, or 0.
-	deletionLine int
-	// hasUncertainDeletion says that the file lists one without a response.
-	hasUncertainDeletion bool
-	// hasLostSaleCall says that originSale lacks a call that the file lists as a success.
-	hasLostSaleCall bool
+	// listedSale and listedSaleCallIDs are those of the pool's lines.
+	listedSale        *protocol.SaleCall
+	listedSaleCallIDs []string
+	// originLacksSale says that restoreSale has a call that originSale lacks.
+	originLacksSale bool
 	originSale      *protocol.Sale
 	// hasSurvivingUnits says that an active shard has exchanged units with a retired one.
 	hasSurvivingUnits bool
@@ -61,7 +61,7 @@ func (s *settlement) listPools() (pools []*poolSum) {
 
 // pollShards replaces the sums. No consistent cut is needed, because only a fence, an import and a settlement change a retired counter.
 func (s *settlement) pollShards() error {
-	s.pools, s.deletions = map[string]*poolSum{}, map[topology.ShardID]*shardDeletions{}
+	s.pools = map[string]*poolSum{}
 	err := s.runTasks(makeTasks(s.listShards(), protocol.RecoveryStepReadPools, func(current *task, report *protocol.RecoveryReport) error {
 		for index := range report.Pools {
 			s.addPart(current.shard, report.Phase, &report.Pools[index])
@@ -69,82 +69,45 @@ func (s *settlement) pollShards() error {
 		current.requestNextPage(protocol.RecoveryStepReadPools, report)
 		return nil
 	}))
-	if err = cmp.Or(err, s.checkMapVersion(), s.addRecordedPools()); err == nil {
-		err = s.addRecordedSales()
-		s.locateCompactedDeletions()
+	for index := 0; err == nil && index < len(s.options.Lines.Pools); index++ {
+		line := &s.options.Lines.Pools[index]
+		if err = s.addPoolLine(line); err != nil {
+			err = fmt.Errorf("line=%d: pool=%q %w", line.LineNumber, line.Name, err)
+		}
 	}
-	return err
+	s.restoreSales()
+	return cmp.Or(s.checkMapVersion(), err)
 }
 
-// addRecordedPools applies the file's creations and deletions. A creation without a response counts only if another call proves it.
-func (s *settlement) addRecordedPools() error {
-	isUsed := map[string]bool{}
-	var uncertainCreations []*protocol.Request
-	for index := range s.options.Calls {
-		switch call, request := &s.options.Calls[index], &s.options.Calls[index].Request; {
-		case request.Operation == protocol.OperationCreatePool && call.IsUncertain():
-			uncertainCreations = append(uncertainCreations, request)
-		case !call.IsSuccess():
-		case request.Operation == protocol.OperationDeletePool:
-			pool, origin := s.getPool(request.Pool), s.Cluster.GetOrigin(request.Pool)
-			if !pool.IsDeleted && !s.isFrozen(origin) {
-				return fmt.Errorf("line=%d: pool=%q was not deleted, and its origin=%s has lost nothing", call.LineNumber, pool.Pool, s.Cluster.FormatShard(origin))
-			}
-			pool.IsDeleted, pool.deletionLine = true, cmp.Or(pool.deletionLine, call.LineNumber)
-		case request.Operation == protocol.OperationCreatePool:
-			pool := s.getPool(request.Pool)
-			if (pool.hasCreation || pool.CreatedLimit != 0) && !pool.IsDeleted && pool.CreatedLimit != request.Quantity {
-				return fmt.Errorf("line=%d: pool=%q was created with limit=%d", call.LineNumber, pool.Pool, pool.CreatedLimit)
-			}
-			parent := protocol.GetParent(request.GetAncestors())
-			if (pool.hasCreation || pool.parent != "") && !pool.IsDeleted && pool.parent != parent {
-				return fmt.Errorf("line=%d: pool=%q was created with parent=%q", call.LineNumber, pool.Pool, pool.parent)
-			}
-			pool.addCreation(request)
-		case request.IsChoice() && call.Response != nil:
-			isUsed[call.Response.Grant.Pool] = true
-		case isDecision(request) || request.Operation == protocol.OperationAmend:
-			for _, item := range request.ListItems() {
-				isUsed[item.Pool] = true
-			}
+func (s *settlement) addPoolLine(line *PoolLine) error {
+	pool, origin := s.getPool(line.Name), s.Cluster.GetOrigin(line.Name)
+	switch comparesCreation := line.HasCreation && !pool.IsDeleted; {
+	case line.IsDeleted && !pool.IsDeleted && !s.isFrozen(origin):
+		return fmt.Errorf("was not deleted, and its origin=%s has lost nothing", s.Cluster.FormatShard(origin))
+	case comparesCreation && (pool.hasCreation || pool.CreatedLimit != 0) && pool.CreatedLimit != line.CreatedLimit:
+		return fmt.Errorf("was created with limit=%d; list each later change as an adjustment", pool.CreatedLimit)
+	case comparesCreation && (pool.hasCreation || pool.parent != "") && pool.parent != line.Parent:
+		return fmt.Errorf("was created with parent=%q", pool.parent)
+	case line.Sale != nil && pool.listedSale != nil && !line.Sale.HasSameParameters(*pool.listedSale):
+		return errors.New("has an earlier line with another value of open or windows")
+	}
+	pool.IsDeleted, pool.parent = pool.IsDeleted || line.IsDeleted, cmp.Or(pool.parent, line.Parent)
+	pool.listedSale, pool.listedSaleCallIDs = cmp.Or(line.Sale, pool.listedSale), append(pool.listedSaleCallIDs, line.SaleCallIDs...)
+	if line.HasCreation {
+		if pool.isKnown, pool.CreatedLimit = true, line.CreatedLimit; line.OpensAtMillis != 0 {
+			pool.addSale(&protocol.Sale{OpensAtMillis: line.OpensAtMillis})
 		}
 	}
-	for range protocol.MaxPoolLevels {
-		for _, pool := range s.pools {
-			isUsed[pool.parent] = true
-		}
-		for _, request := range uncertainCreations {
-			if isUsed[request.Pool] && !s.isPoolKnown(request.Pool) {
-				s.getPool(request.Pool).addCreation(request)
-			}
-		}
-	}
-	s.addProvenDeletions()
 	return nil
 }
 
-// addProvenDeletions applies an unanswered deletion if the last later response about its pool is pool_not_found.
-func (s *settlement) addProvenDeletions() {
-	isAttempted, proofLines := map[string]bool{}, map[string]int{}
-	for index := range s.options.Calls {
-		switch call, request := &s.options.Calls[index], &s.options.Calls[index].Request; {
-		case request.Operation == protocol.OperationDeletePool && call.IsUncertain():
-			isAttempted[request.Pool], s.getPool(request.Pool).hasUncertainDeletion = true, true
-		case request.Operation == protocol.OperationDeletePool && !call.IsSuccess() && call.Response.Code == protocol.CodePoolInUse: // It answers the attempts.
-			isAttempted[request.Pool] = false
-		case request.Operation == protocol.OperationDeletePool && !call.IsSuccess() && isAttempted[request.Pool]:
-			proofLines[request.Pool] = cmp.Or(proofLines[request.Pool], call.LineNumber)
-		case request.Operation == protocol.OperationCreatePool || call.IsSuccess() && call.IsDecision() && !request.IsChoice():
-			for _, item := range request.ListItems() { // The pool was absent only before its creation.
-				delete(proofLines, item.Pool)
-			}
+func (s *settlement) checkLineageKnown(lineNumber int, name string) error {
+	for _, pool := range s.listLineage(name) {
+		if !s.isPoolKnown(pool) {
+			return fmt.Errorf("line=%d: no shard knows pool=%q; add a line with its name and limit, or with \"deleted\":true", lineNumber, pool)
 		}
 	}
-	for name, lineNumber := range proofLines {
-		if pool := s.getPool(name); pool.IsDeleted || pool.isKnown && s.isFrozen(s.Cluster.GetOrigin(name)) {
-			pool.IsDeleted, pool.deletionLine = true, cmp.Or(pool.deletionLine, lineNumber)
-		}
-	}
+	return nil
 }
 
 // listLineage returns a pool and its ancestors.
@@ -155,18 +118,10 @@ func (s *settlement) listLineage(pool string) (lineage []string) {
 	return lineage
 }
 
-func (pool *poolSum) addCreation(request *protocol.Request) {
-	pool.parent = protocol.GetParent(request.GetAncestors())
-	if pool.isKnown, pool.CreatedLimit = true, request.Quantity; request.Query != nil && request.Query.OpensAtMillis != 0 {
-		pool.addSale(&protocol.Sale{OpensAtMillis: request.Query.OpensAtMillis})
-	}
-}
-
 func (s *settlement) addPart(shard topology.ShardID, phase protocol.RecoveryPhase, part *protocol.RecoveryPool) {
 	pool := s.getPool(part.Pool)
 	if pool.parent = cmp.Or(pool.parent, protocol.GetParent(part.Sale.GetAncestors())); part.IsDeleted {
 		pool.IsDeleted, pool.tombstoneShards = true, append(pool.tombstoneShards, shard)
-		s.addTombstone(shard, part)
 		return
 	}
 	pool.isKnown, pool.allocated, pool.quarantined = true, pool.allocated+part.Allocated, pool.quarantined+part.RetiredUnits
@@ -193,18 +148,21 @@ func (pool *poolSum) addSale(sale *protocol.Sale) {
 }
 
 // planCreations mints each pool whose new origin lacks the creation that a peer or the file knows of.
-func (s *settlement) planCreations() (imports []*plannedImport) {
+func (s *settlement) planCreations() (imports []*plannedImport, err error) {
 	for _, pool := range s.listPools() {
 		if !pool.hasCreation && !pool.IsDeleted {
 			request := protocol.Request{Operation: protocol.OperationCreatePool, Pool: pool.Pool, Quantity: pool.CreatedLimit}
 			if origin := s.Cluster.GetOrigin(pool.Pool); s.isFrozen(origin) {
-				imports = append(imports, newImport(origin, RecordedCall{ImportedCall: protocol.ImportedCall{Request: request}}))
+				imports = append(imports, &plannedImport{Import: protocol.Import{Request: request, Lineages: [][]string{s.listLineage(pool.Pool)}}, shard: origin})
 			} else {
 				pool.isKnown = false // An origin that has lost nothing would have it.
 			}
 		}
 	}
-	return imports
+	for _, line := range s.options.Lines.Pools {
+		err = cmp.Or(err, s.checkLineageKnown(line.LineNumber, line.Name))
+	}
+	return imports, err
 }
 
 // settlePools frees each surplus, and gives every shard the tombstones and sales that it may have missed.
@@ -223,12 +181,12 @@ func (s *settlement) settlePools() error {
 			if parentOrigin := s.Cluster.GetOrigin(pool.parent); pool.parent != "" && s.isFrozen(parentOrigin) {
 				targets = append(targets, parentOrigin) // It registers the child again.
 			}
-			if pool.hasLostSaleCall {
+			if pool.originLacksSale {
 				targets = slices.Compact(slices.Sorted(slices.Values(slices.Concat(targets, survivors))))
 			}
 		}
 		for _, shard := range targets {
-			if pool.hasLostSaleCall && shard != s.Cluster.GetOrigin(pool.Pool) {
+			if pool.originLacksSale && shard != s.Cluster.GetOrigin(pool.Pool) {
 				salesByShard[shard] = append(salesByShard[shard], &pool.Settlement)
 			} else {
 				byShard[shard] = append(byShard[shard], &pool.Settlement)
@@ -242,8 +200,7 @@ func (s *settlement) settlePools() error {
 }
 
 func (s *settlement) sendSettlements(byShard map[topology.ShardID][]*protocol.Settlement) error {
-	needsPrevious := func(*protocol.Settlement) bool { return false }
-	return sendInPages(s.Coordinator, byShard, needsPrevious, func(_ topology.ShardID, request *protocol.RecoveryRequest, settlement *protocol.Settlement) {
+	return sendInPages(s.Coordinator, byShard, func(request *protocol.RecoveryRequest, settlement *protocol.Settlement) {
 		request.Step, request.Settlements = protocol.RecoveryStepSettle, append(request.Settlements, *settlement)
 	}, func([]*protocol.Settlement, *protocol.RecoveryReport) error { return nil })
 }

@@ -2,7 +2,6 @@ package disaster
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -15,23 +14,21 @@ import (
 
 // SettleOptions are the parameters of Settle.
 type SettleOptions struct {
-	Calls []RecordedCall
-	// AssumesSold confirms every inherited hold, and grants each surplus to an id of the operator.
+	Lines Lines
+	// AssumesSold confirms every hold that cannot have expired, and grants each surplus to an id of the operator.
 	AssumesSold bool
 	IsDryRun    bool
-	// SharedScopes is as in protocol.Import.
-	SharedScopes []protocol.GrantScope
-	// RefusedRequests have got a refusal that holds for each of their attempts, so an unanswered one has had no effect.
-	RefusedRequests []protocol.Request
 }
 
 // SettleResult is the plan of a settlement.
 type SettleResult struct {
 	// Shards lists those that waited for the settlement.
 	Shards []ShardResult `json:"shards"`
-	// ImportedCallCount is the number of the file's calls that the shards lacked.
-	ImportedCallCount int          `json:"imported_calls"`
-	Pools             []PoolResult `json:"pools"`
+	// RestoredCount is the number of orders and adjustments of which the shards lacked a change.
+	RestoredCount int          `json:"restored_lines"`
+	Pools         []PoolResult `json:"pools"`
+	// ClosedPoolCount is the number of pools that end closed, because neither a surviving shard nor a line has their sale.
+	ClosedPoolCount int `json:"closed_pools,omitzero"`
 }
 
 // PoolResult describes a pool with quarantined or imported units.
@@ -40,15 +37,15 @@ type PoolResult struct {
 	// Allocated is what the shards know to be granted, and Quarantined what the lost commits may have granted besides.
 	Allocated   int64 `json:"allocated"`
 	Quarantined int64 `json:"quarantined"`
-	// Surplus is what remains of Quarantined after the calls and the expiries. If it is negative, nothing is settled.
+	// Surplus is what remains of Quarantined after the lines and the expiries. If it is negative, nothing is settled.
 	Surplus int64 `json:"surplus"`
 	// GrantID takes the surplus under AssumesSold.
 	GrantID string `json:"grant_id,omitempty"`
 }
 
 // ErrDeficit means that the records hold more units than a pool has.
-var ErrDeficit = errors.New("the grants exceed the limit; add the releases, cancels and raises that were sent, also those without a response. " +
-	"If restricted tokens share ids, list those that took effect as successes")
+var ErrDeficit = errors.New("the orders exceed the limit. A refund, cancel, exchange or raise whose units were sold again is missing, " +
+	"perhaps one without a response: list that order at its next version, or that adjustment")
 
 // settlement is one run of Settle.
 type settlement struct {
@@ -61,17 +58,9 @@ type settlement struct {
 	// unsealedShards are those of frozenShards that can still take units.
 	unsealedShards []topology.ShardID
 	pools          map[string]*poolSum
-	// deletions has an element for each shard with a tombstone.
-	deletions map[topology.ShardID]*shardDeletions
-	// deletionLines has, by pool, the lines of its acknowledged and unanswered deletions in ascending order.
-	deletionLines map[string][]int
 	// startedAtMillis is the earliest known protocol.RecoveryReport.StartedAtMillis of the frozen shards.
 	startedAtMillis int64
-	// hasPendingWrite holds the ids whose confirm or extension got no response.
-	hasPendingWrite map[string]bool
-	// lostEventPools is the set of protocol.Import.LostEventPools of each frozen shard.
-	lostEventPools map[topology.ShardID]map[string]bool
-	result         SettleResult
+	result          SettleResult
 }
 
 func (s *settlement) isFrozen(shard topology.ShardID) bool {
@@ -87,8 +76,7 @@ func (s *settlement) findFrozenHome(id string) (home topology.ShardID, isFrozen 
 
 // Settle ends the quarantine of every pool. It changes nothing until a dry run has found no conflict and no deficit.
 func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
-	s := &settlement{Coordinator: c, options: options, pools: map[string]*poolSum{}, hasPendingWrite: map[string]bool{}, startedAtMillis: math.MaxInt64}
-	s.options.Calls = s.omitRefusedAttempts(omitReplayedNotFound(options.Calls), func(call *RecordedCall) bool { return !call.IsDecision() }) // planCalls omits the others.
+	s := &settlement{Coordinator: c, options: options, pools: map[string]*poolSum{}, startedAtMillis: math.MaxInt64}
 	if err := s.findFrozenShards(); err != nil || len(s.frozenShards) == 0 {
 		return s.result, err
 	}
@@ -100,7 +88,6 @@ func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 		func() error { return s.commitImports(imports) },
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepSeal, nil)) },
 		s.pollShards, s.checkDeficits, s.settlePools, s.checkMapVersion,
-		func() error { return s.sendImports(append(s.listLostEventImports(), listRestarts(imports)...), false) },
 		func() error { return s.runTasks(makeTasks(s.frozenShards, protocol.RecoveryStepActivate, nil)) },
 	} {
 		if err := runStep(); err != nil {
@@ -110,26 +97,25 @@ func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 	return s.result, nil
 }
 
-// commitImports saves the plan's expiries before the releases and raises, after which a repeat would not plan them. The
-// operator's grants are last, because their quantities depend on all others.
+// commitImports orders the imports so that a repeat after any of them plans the others alike. It would not plan the expiries after the
+// refunds that cover a deficit, nor match the operator's lines once they exist. The surpluses depend on all others.
 func (s *settlement) commitImports(imports []*plannedImport) error {
-	var phases [3][]*plannedImport
+	var expiries, changes, operatorLines, surpluses []*plannedImport
 	for _, planned := range imports {
-		phase := 1
-		if planned.isSurplus {
-			phase = 2
-		} else if planned.ID == "" || planned.HoldAction == protocol.HoldExpire {
-			phase = 0
+		switch result := &planned.result; {
+		case planned.isSurplus:
+			surpluses = append(surpluses, planned)
+		case planned.Request.ID == "" || planned.HoldAction == protocol.HoldExpire:
+			expiries = append(expiries, planned)
+		case !result.IsChanged && result.HeldUntilMillis == 0:
+		case planned.isOperatorLine():
+			operatorLines = append(operatorLines, planned)
+		default:
+			changes = append(changes, planned)
 		}
-		phases[phase] = append(phases[phase], planned)
 	}
-	for _, phase := range phases {
-		for _, planned := range phase {
-			if err := s.commitFirstCalls(planned); err != nil {
-				return err
-			}
-		}
-		if err := s.sendImports(phase, false); err != nil {
+	for _, phase := range [][]*plannedImport{expiries, changes, operatorLines, listOperationImports(imports), surpluses} {
+		if err := s.saveImports(phase); err != nil {
 			return err
 		}
 	}
@@ -178,86 +164,47 @@ func (s *settlement) findFrozenShards() error {
 			s.frozenShards, s.result.Shards = append(s.frozenShards, shard), append(s.result.Shards, s.describeShard(shard, report))
 		}
 	}
-	return cmp.Or(err, s.checkImportVersions())
+	return err
 }
 
-// checkImportVersions fails if a node that can lead a frozen shard would import by the rules of another release.
-func (s *settlement) checkImportVersions() error {
-	var names []string
-	hasUsableNode := len(s.frozenShards) == 0
-	for _, node := range s.listRespondingNodes() {
-		isAtFrozenSite := slices.ContainsFunc(s.frozenShards, func(shard topology.ShardID) bool { return shard.GetSiteIndex() == node.GetSiteIndex() })
-		if hasUsableNode = hasUsableNode || !s.hasOtherImportVersion(node); isAtFrozenSite && s.hasOtherImportVersion(node) {
-			names = append(names, s.Cluster.FormatNode(node))
+// planImports changes nothing, and completes the result.
+func (s *settlement) planImports() (imports []*plannedImport, err error) {
+	var lines []*OrderLine
+	var creations []*plannedImport
+	for _, runStep := range []func() error{
+		s.pollShards,
+		func() error { lines, err = s.mergeOrderLines(); return err },
+		func() error { return s.checkUnfrozenIDs(lines) },
+		func() error { creations, err = s.planCreations(); return err },
+		func() error { lines, err = s.addMintedRaises(lines); return err },
+		func() error { imports, err = s.planLines(lines); return err },
+		func() error { imports, err = s.planHolds(append(creations, imports...)); return err },
+		func() error { return s.matchClaims(imports) },
+		func() error { return s.matchOperatorLines(imports) },
+		func() error { return s.tryImports(imports) },
+	} {
+		if err := runStep(); err != nil {
+			return nil, err
 		}
 	}
-	switch {
-	case len(names) > 0:
-		return fmt.Errorf("nodes=%s of a recovered site run another release than this command; restart them with this one. Nothing was settled", strings.Join(names, ","))
-	case !hasUsableNode:
-		return errors.New("no node of a recovered site responds at its client_address")
-	}
-	return nil
-}
-
-func (s *settlement) planImports() ([]*plannedImport, error) {
-	if err := s.omitSavedNotFound(); err != nil {
-		return nil, err
-	}
-	if err := s.omitReplayedDeletions(); err != nil {
-		return nil, err
-	}
-	if err := s.pollShards(); err != nil {
-		return nil, err
-	}
-	if err := s.checkUnfrozenIDs(); err != nil {
-		return nil, err
-	}
-	creations := s.planCreations()
-	raises, claims, err := s.listMintedRaises()
-	if err != nil {
-		return nil, err
-	}
-	imports, err := s.planCalls(append(slices.Clip(s.options.Calls), raises...))
-	if err == nil {
-		imports, err = s.planHolds(slices.Concat(creations, claims, imports))
-	}
-	s.selectHoldActions(imports)
-	if err == nil {
-		err = s.matchClaims(imports)
-	}
-	if err == nil {
-		imports, err = s.orderOperatorGrants(imports)
-	}
-	if err == nil {
-		err = s.sendImports(imports, true)
-	}
-	if err != nil {
-		return nil, err
-	}
-	optional := slices.DeleteFunc(slices.Clone(imports), func(planned *plannedImport) bool { return !planned.isOptional() })
-	imports = slices.DeleteFunc(imports, (*plannedImport).isOptional)
 	for _, planned := range imports {
-		if planned.ID == "" { // A creation is certain, although its record is lost.
-			s.getPool(planned.Calls[0].Request.Pool).quarantined += planned.Calls[0].Request.Quantity
-			continue
-		}
-		if planned.claim == nil || planned.claim.result.AddedCount == 0 {
-			s.result.ImportedCallCount += planned.result.AddedCount
-		}
-		for _, item := range planned.result.Items {
-			s.getPool(item.Pool).importedUnits += item.Quantity
-		}
+		s.addResult(planned)
 	}
-	s.limitRestarts(imports)
-	imports = append(imports, s.selectSpentRaises(optional)...)
-	s.expireUncertainHolds(imports)
-	s.expireResoldHolds(imports)
-	if err := s.checkUnappliedWrites(imports, optional); err != nil {
-		return nil, err
-	}
-	s.expireGuessedHolds(imports)
+	s.expireHolds(imports)
 	return append(imports, s.planSurpluses()...), errors.Join(s.checkDeficits(), s.describeWithheldUnits(imports))
+}
+
+func (s *settlement) addResult(planned *plannedImport) {
+	if planned.Request.ID == "" { // A creation is certain, although its record is lost.
+		s.getPool(planned.Request.Pool).quarantined += planned.Request.Quantity
+		return
+	}
+	if planned.result.IsChanged && (planned.claim == nil || !planned.claim.result.IsChanged) {
+		s.result.RestoredCount++
+	}
+	for _, item := range planned.result.Items {
+		s.getPool(item.Pool).importedUnits += item.Quantity
+	}
 }
 
 // planSurpluses completes the result, and returns the operator's grants.
@@ -267,19 +214,11 @@ func (s *settlement) planSurpluses() (grants []*plannedImport) {
 			grants = append(grants, &plannedImport{Import: protocol.Import{AssumesSold: true}, shard: shard, isSurplus: true})
 		}
 	}
-	homes := s.unsealedShards
-	if len(homes) == 0 { // A sealed shard reports the conflict.
-		homes = s.frozenShards
-	}
 	for _, pool := range s.listPools() {
 		result := PoolResult{Pool: pool.Pool, Allocated: pool.allocated, Quarantined: pool.quarantined, Surplus: pool.getSurplus()}
 		if s.options.AssumesSold && result.Surplus > 0 {
-			hash := sha256.Sum256([]byte(pool.Pool))
-			home := homes[int(hash[0])%len(homes)]
-			result.GrantID = fmt.Sprintf("@%s:%s%d-%x", s.Cluster.FormatShard(home), protocol.OperatorIDLabel, s.Cluster.CountRecoveries(), hash[:12])
-			request := protocol.Request{Operation: protocol.OperationGrant, ID: result.GrantID, Pool: pool.Pool, Quantity: result.Surplus}
-			grants = append(grants, newImport(home, RecordedCall{ImportedCall: protocol.ImportedCall{Request: request}}))
-			grants[len(grants)-1].OmitsParents, grants[len(grants)-1].isSurplus = pool.parent != "", true
+			grant := s.planOperatorGrant(pool.Pool, result.Surplus)
+			result.GrantID, grants = grant.Request.ID, append(grants, grant)
 		}
 		if !pool.IsDeleted && (result.Quarantined != 0 || result.Surplus != 0) {
 			s.result.Pools = append(s.result.Pools, result)

@@ -6,7 +6,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
-// "Expiries" in spec/settlement.md. No monotonic clock spans a loss, and any wall clock may be wrong.
+// "Holds" in spec/settlement.md. No monotonic clock spans a loss, and any wall clock may be wrong.
 
 // wallClockRange holds offsets from the command's wall clock, in milliseconds. The delay of a report only narrows it.
 type wallClockRange struct {

@@ -42,7 +42,6 @@ const (
 	fieldIDCount
 	fieldItems
 	fieldIfState
-	fieldResponse
 	fieldDurability
 	fieldParent
 	fieldAnyOf
@@ -55,7 +54,7 @@ const (
 var fieldNames = [fieldCount]string{
 	"op", "id", "pool", "quantity", "ttl_ms", "grant_id", "delta", "limit", "site_weights", "opens_at",
 	"reference", "channel", "closes_at", "windows", "timeout_ms",
-	"count", "items", "if_state", "response", "durability",
+	"count", "items", "if_state", "durability",
 	"parent", "any_of", "min_quantity", "add", "remove",
 }
 

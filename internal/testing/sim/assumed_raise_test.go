@@ -8,7 +8,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
-	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 func (scenario *scenario) expectLimitAndUnallocated(pool string, limit, unallocated int64) {
@@ -78,7 +77,7 @@ func TestLaterSettlementKeepsOnlyTheResentRaiseOffSale(t *testing.T) {
 	scenario.settle(disaster.SettleOptions{AssumesSold: true})
 	scenario.RunFor(witnessDelay)
 	scenario.dropCopyMessages(lostSite)
-	var lines []disaster.RecordedCall
+	var lines []disaster.OrderLine
 	for index, id := range []string{scenario.MakeID(otherSite), scenario.cluster.FormatIDPrefix(origin) + "more", scenario.MakeID(lostSite)} {
 		lines = append(lines, scenario.recordWrite(lostSite, makeAdjustment(id, 1<<index)))
 	}
@@ -115,9 +114,10 @@ func TestLostRaiseOfALostPoolStaysOnSaleAfterAnAssumedSale(t *testing.T) {
 	scenario.settle(disaster.SettleOptions{AssumesSold: true})
 	scenario.RunFor(witnessDelay)
 	restoreDisks := scenario.BackUpDisks(scenario.ListSiteNodes(0))
-	lines := []disaster.RecordedCall{scenario.recordWrite(0, protocol.Request{Operation: protocol.OperationCreatePool, Pool: "later", Quantity: 10})}
+	scenario.createPoolAt(0, "later", 10)
+	var lines []disaster.OrderLine
 	for index := range 1500 { // The dry run then has the creation and the raises in different requests.
-		lines = append(lines, makeLine(makeCancel(fmt.Sprintf("@s0/%d:%0200d", scenario.cluster.GetOrigin("later").GetIndex(), index)), nil))
+		lines = append(lines, makeCancelledLine(fmt.Sprintf("@s0/%d:%0200d", scenario.cluster.GetOrigin("later").GetIndex(), index)))
 	}
 	raise := makeAdjustment("", 2)
 	raise.Pool = "later"
@@ -126,7 +126,7 @@ func TestLostRaiseOfALostPoolStaysOnSaleAfterAnAssumedSale(t *testing.T) {
 	}
 	lines = append(lines, scenario.recordWrite(0, makePoolGrant("order", "later", 14)))
 	scenario.rollBackSite(restoreDisks)
-	scenario.settle(makeFile(lines...))
+	scenario.settle(disaster.SettleOptions{Lines: disaster.Lines{Orders: makeFile(lines...).Lines.Orders, Pools: scenario.ListLines().Pools}})
 	raise.ID = "new"
 	scenario.expectCode(protocol.CodeOK, 0, raise)
 	scenario.expectLimitAndUnallocated("later", 16, 2)
@@ -140,30 +140,38 @@ func TestDeficitNamesTheOperatorsGrantThatCanCoverIt(t *testing.T) {
 	scenario.settle(disaster.SettleOptions{AssumesSold: true})
 	scenario.RunFor(witnessDelay)
 	scenario.replaceSite(lostSite)
-	lines := []disaster.RecordedCall{makeLine(makeGrant(scenario.MakeID(lostSite), 61), nil), makeLine(makeAdjustment(scenario.MakeID(lostSite), 61), nil)}
+	lines := []disaster.OrderLine{makeLine(makeGrant(scenario.MakeID(lostSite), 61)), makeLine(makeAdjustment(scenario.MakeID(lostSite), 61))}
 	_, err := scenario.Settle(makeFile(lines...))
 	match := regexp.MustCompile(`grant_id="([^"]+)" quantity=61`).FindStringSubmatch(fmt.Sprint(err))
 	scenario.require(errors.Is(err, disaster.ErrDeficit) && match != nil, "err=%v, expected a deficit that names a grant", err)
-	scenario.settle(makeFile(append(lines, makeLine(makeRelease(match[1], "sold", 61), nil))...))
+	scenario.settleWithInterruptions(makeFile(append(lines, makeSoldOperatorLine(match[1], lines[1].Request.ID, 61))...), 0.05)
 	scenario.expectLimitAndUnallocated(showPool, 151, 60)
 }
 
-// See journal/bug-settlement-withholds-sold-units.md.
-func TestKnownBugSettlementRefusesASoldRaiseWhoseHomeWasRecoveredTwice(t *testing.T) {
+// No record shows whether the raise is from before the assumed sale, so its units are withheld until a line frees them.
+func TestSoldRaiseWhoseHomeWasRecoveredTwiceNeedsTheOperatorsLine(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "surplus=-4", func(t *testing.T) {
-		scenario, originSite, homeSite := newCutOffSite(t, 2, true)
-		scenario.replaceSite(originSite)
-		surplus := scenario.settle(disaster.SettleOptions{AssumesSold: true}).Pools[0].Surplus
+	scenario, originSite, homeSite := newCutOffSite(t, 2, true)
+	scenario.replaceSite(originSite)
+	surplus := scenario.settle(disaster.SettleOptions{AssumesSold: true}).Pools[0].Surplus
+	scenario.RunFor(witnessDelay)
+	scenario.expectCode(protocol.CodeOK, homeSite, makeGrant(scenario.MakeID(homeSite), 90-surplus))
+	scenario.RunFor(witnessDelay)
+	// No shard has these, as if both sites had lost them.
+	raise, order := makeLine(makeAdjustment(scenario.MakeID(homeSite), 4)), makeLine(makeGrant(scenario.MakeID(homeSite), 4))
+	for _, siteIndex := range []int{originSite, homeSite, homeSite} {
+		scenario.replaceSite(siteIndex)
 		scenario.RunFor(witnessDelay)
-		scenario.expectCode(protocol.CodeOK, homeSite, makeGrant(scenario.MakeID(homeSite), 90-surplus))
-		scenario.RunFor(witnessDelay)
-		// No shard has these, as if both sites had lost them.
-		file := makeFile(makeLine(makeAdjustment(scenario.MakeID(homeSite), 4), nil), makeLine(makeGrant(scenario.MakeID(homeSite), 4), nil))
-		for _, siteIndex := range []int{originSite, homeSite, homeSite} {
-			scenario.replaceSite(siteIndex)
-			scenario.RunFor(witnessDelay)
-		}
-		scenario.settle(file)
-	})
+	}
+	_, err := scenario.Settle(makeFile(raise, order))
+	match := regexp.MustCompile(`grant_id="([^"]+)" quantity=4 reference="([^"]+)"`).FindStringSubmatch(fmt.Sprint(err))
+	scenario.require(match != nil, "err=%v, expected a deficit that names a grant", err)
+	scenario.settle(makeFile(raise, order, makeSoldOperatorLine(match[1], match[2], 4)))
+	scenario.expectLimitAndUnallocated(showPool, 94, 0)
+}
+
+func makeSoldOperatorLine(id, reference string, quantity int64) disaster.OrderLine {
+	request := makeGrant(id, quantity)
+	request.Reference = reference
+	return makeNextLine(makeLine(request), makeRelease(id, "", 0))
 }

@@ -68,7 +68,7 @@ func (scenario *scenario) restoreShards(options disaster.RecoverOptions) {
 	scenario.t.Helper()
 	_, err := scenario.Recover(options)
 	scenario.require(err == nil, "recover: %v", err)
-	_, err = scenario.Settle(disaster.SettleOptions{})
+	_, err = scenario.Settle(makeOpenFile())
 	scenario.require(err == nil, "settle: %v", err)
 }
 

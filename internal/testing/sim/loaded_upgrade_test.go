@@ -70,8 +70,7 @@ func TestSettlementRestoresTheClaimsOfRaisesFromEarlierFormats(t *testing.T) {
 			scenario.getHome(stored.Request.ID).GetSiteIndex() != lostSite
 	})
 	scenario.require(len(raises) > 0, "the fixture has no raise in site=%d", lostSite)
-	unansweredCancel := makeUnansweredCall(protocol.Request{Operation: protocol.OperationCancel, ID: raises[0].Request.ID})
-	scenario.settle(disaster.SettleOptions{AssumesSold: true, Calls: []disaster.RecordedCall{unansweredCancel}})
+	scenario.settle(disaster.SettleOptions{AssumesSold: true})
 	for _, raise := range raises {
 		scenario.expectCode(protocol.CodeIDConflict, lostSite, protocol.Request{Operation: protocol.OperationCancel, ID: raise.Request.ID})
 		scenario.require(scenario.expectCode(protocol.CodeOK, lostSite, raise.Request).Response.Replayed, "raise=%+v was minted again", raise.Request)

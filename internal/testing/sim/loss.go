@@ -14,7 +14,11 @@ import (
 	"github.com/escrowd/escrowd/internal/server/disaster"
 )
 
-const commandTimeout = 10 * time.Second
+const (
+	commandTimeout = 10 * time.Second
+	// maxBodySize is that of the API.
+	maxBodySize = 1 << 20
+)
 
 var errInterrupted = errors.New("the command was interrupted")
 
@@ -36,12 +40,16 @@ type lossState struct {
 	unverifiedRefusals map[string]bool
 	// unorderedReleases holds the ids with a release or a cancel without a response. No record shows whether an expiry or another release came first.
 	unorderedReleases map[string]bool
+	// lostOrders has, until the settlement, the last commits of destroyed nodes for the ids with unanswered writes.
+	lostOrders map[string]*disaster.OrderLine
+	lostWrites map[string][]lostWrite
 }
 
 func newLossState() lossState {
 	return lossState{
 		retiredShards: map[protocol.Retirement]*committedShard{}, unverifiedCalls: map[*Call]bool{},
 		unverifiedRefusals: map[string]bool{}, unorderedReleases: map[string]bool{},
+		lostOrders: map[string]*disaster.OrderLine{}, lostWrites: map[string][]lostWrite{},
 	}
 }
 
@@ -49,6 +57,7 @@ func newLossState() lossState {
 // configuration that they had.
 func (simulator *Simulator) Destroy(ids ...topology.NodeID) (returnMachines func() (remove func())) {
 	simulator.beginLoss()
+	simulator.saveLostOrders(ids)
 	for _, id := range ids {
 		simulator.Crash(id)
 	}
@@ -86,8 +95,8 @@ func (environment commandEnvironment) Execute(calls []disaster.Call) ([]protocol
 			return nil, errInterrupted
 		}
 		body, _ := call.Request.MarshalMsg(nil)
-		if _, err := protocol.DecodeRecoveryStep(body); err != nil {
-			environment.reportViolation("the API would refuse a step of a command: %v", err)
+		if _, err := protocol.DecodeRecoveryStep(body); err != nil || len(body) > maxBodySize {
+			environment.reportViolation("the API would refuse a step of a command with size=%d: %v", len(body), err)
 		}
 		if !slices.Contains(environment.loss.hiddenNodes, call.Node) {
 			pendingCount++
@@ -138,8 +147,13 @@ func (simulator *Simulator) Settle(options disaster.SettleOptions) (disaster.Set
 		clear(simulator.loss.retiredShards)
 		simulator.sampleFreeUnits()
 	}
+	startedAt := simulator.now
 	result, err := simulator.newCoordinator().Settle(options)
+	if simulator.loss.isUnsettled && !options.IsDryRun { // An interrupted command can have activated some shards.
+		simulator.markLostWrites(options.Lines.Orders, startedAt)
+	}
 	if simulator.loss.isUnsettled && err == nil && !options.IsDryRun {
+		clear(simulator.loss.lostOrders)
 		simulator.markUnverifiedCalls()
 		simulator.resumeStateChecks()
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,26 +28,17 @@ func TestKnownUntilAdvancesOnlyAfterASettlement(t *testing.T) {
 	scenario.require(third.After(first), "knownUntil=%v has not advanced after a settlement", third)
 }
 
-func TestSettlementRefusesADeletionThatAnIntactOriginLacks(t *testing.T) {
-	t.Parallel()
-	scenario, lostSite, _ := newCutOffSite(t, 2, false)
-	scenario.replaceSite(lostSite)
-	deletion := protocol.ImportedCall{Request: protocol.Request{Operation: protocol.OperationDeletePool, Pool: showPool}}
-	_, err := scenario.Settle(disaster.SettleOptions{Calls: []disaster.RecordedCall{{ImportedCall: deletion, LineNumber: 1}}})
-	scenario.require(err != nil && strings.Contains(err.Error(), "was not deleted"), "err=%v, expected a conflict", err)
-}
-
 // A configuration from an old backup lacks the later recoveries, so a restore uses one of their numbers again.
 func TestSettlementRefusesAGrantOfAnEarlierIncarnationWithTheSameNumber(t *testing.T) {
 	t.Parallel()
 	scenario, lostSite, _ := newCutOffSite(t, 2, false)
 	scenario.replaceSite(lostSite)
 	shards := scenario.listSiteShards(lostSite)
-	options := disaster.SettleOptions{IsDryRun: true, Calls: []disaster.RecordedCall{{ImportedCall: protocol.ImportedCall{Request: makeGrant(scenario.MakeShardID(shards[0]), 1)}}}}
+	options := disaster.SettleOptions{IsDryRun: true, Lines: makeFile(makeLine(makeGrant(scenario.MakeShardID(shards[0]), 1))).Lines}
 	_, err := scenario.Settle(options)
 	scenario.require(err != nil && strings.Contains(err.Error(), "--force"), "err=%v, expected the advice to recover again", err)
 	_, err = scenario.Recover(disaster.RecoverOptions{Shards: shards, IsForced: true})
-	scenario.require(err == nil && scenario.settle(options).ImportedCallCount == 1, "err=%v, expected the import of the grant", err)
+	scenario.require(err == nil && scenario.settle(options).RestoredCount == 1, "err=%v, expected the import of the grant", err)
 }
 
 func TestRepeatOfAForcedRecoveryContinuesIt(t *testing.T) {
@@ -97,17 +87,13 @@ func TestSettlementRestoresTheClaimOfAMintedRaise(t *testing.T) {
 			scenario, raise, lostSite := newSiteWithLostRaise(t, hasRejectedClaim)
 			var options disaster.SettleOptions
 			if isInFile {
-				options.Calls = []disaster.RecordedCall{makeUnansweredCall(raise), makeUnansweredCall(protocol.Request{Operation: protocol.OperationCancel, ID: raise.ID})}
+				options = makeFile(makeLine(raise))
 			}
-			scenario.require(scenario.settle(options).ImportedCallCount == 1, "expected the import of the claim")
+			scenario.require(scenario.settle(options).RestoredCount == 1, "expected the import of the claim")
 			scenario.expectCode(protocol.CodeIDConflict, lostSite, protocol.Request{Operation: protocol.OperationCancel, ID: raise.ID})
 			scenario.require(scenario.expectCode(protocol.CodeOK, lostSite, raise).Response.Replayed, "the raise was minted again")
 		})
 	}
-}
-
-func makeUnansweredCall(request protocol.Request) disaster.RecordedCall {
-	return disaster.RecordedCall{ImportedCall: protocol.ImportedCall{Request: request, Response: &protocol.Response{Code: protocol.CodeTimeout}}}
 }
 
 func TestOriginDoesNotMintTheClaimOfARetiredHome(t *testing.T) {
@@ -117,84 +103,6 @@ func TestOriginDoesNotMintTheClaimOfARetiredHome(t *testing.T) {
 	delayedStep := protocol.Request{Operation: protocol.OperationIncreaseLimit, ID: scenario.MakeID(lostSite), Pool: showPool, Quantity: 5, Query: &protocol.Query{}}
 	code := scenario.expectUnavailable(scenario.ListSiteNodes(otherSite)[0], delayedStep)
 	scenario.require(code == protocol.CodeRecovering, "code=%v, expected recovering", code)
-}
-
-func TestOverdueHoldWithAnUnansweredConfirmGetsItsTTLAgain(t *testing.T) {
-	t.Parallel()
-	const ttl = 10 * time.Second
-	for name, testCase := range map[string]struct {
-		// laterUnits are granted after the hold has expired, and before the loss.
-		laterUnits int64
-		isRefunded bool
-		expected   protocol.Code
-	}{
-		"due after the loss":    {0, false, protocol.CodeOK},
-		"other units were sold": {24, false, protocol.CodeOK},
-		"resold":                {30, false, protocol.CodeExpired},
-		"resold and refunded":   {30, true, protocol.CodeExpired},
-	} {
-		t.Run(name, func(t *testing.T) {
-			scenario, lostSite, _ := newCutOffSite(t, 3, false)
-			home := scenario.cluster.GetBroker(showPool, lostSite)
-			paid, abandoned := makeHold(scenario.MakeShardID(home), 4, ttl), makeHold(scenario.MakeShardID(home), 2, ttl)
-			scenario.expectCode(protocol.CodeOK, lostSite, paid)
-			scenario.expectCode(protocol.CodeOK, lostSite, abandoned)
-			if testCase.laterUnits > 0 {
-				scenario.RunFor(ttl + 3*time.Second)
-				later := makeGrant(scenario.MakeShardID(home), testCase.laterUnits)
-				scenario.expectCode(protocol.CodeOK, lostSite, later)
-				if testCase.isRefunded {
-					scenario.expectCode(protocol.CodeOK, lostSite, makeRelease(later.ID, "refund", testCase.laterUnits))
-				}
-			}
-			scenario.replaceSite(lostSite)
-			confirm := protocol.Request{Operation: protocol.OperationConfirm, ID: paid.ID}
-			scenario.expectUnavailable(scenario.ListSiteNodes(lostSite)[0], confirm)
-			scenario.RunFor(ttl)
-			scenario.settleFromHistory()
-			scenario.expectCode(testCase.expected, lostSite, confirm)
-			scenario.expectCode(protocol.CodeExpired, lostSite, protocol.Request{Operation: protocol.OperationConfirm, ID: abandoned.ID})
-			scenario.finish()
-		})
-	}
-}
-
-func TestUnansweredReleasePrecedesOneThatReportedNoUnits(t *testing.T) {
-	t.Parallel()
-	scenario, lostSite, _ := newCutOffSite(t, 2, false)
-	order := makeGrant(scenario.MakeID(lostSite), 3)
-	unanswered := makeRelease(order.ID, "first", 0)
-	for _, request := range []protocol.Request{order, unanswered, makeRelease(order.ID, "second", 0)} {
-		scenario.expectCode(protocol.CodeOK, lostSite, request)
-	}
-	scenario.replaceSite(lostSite)
-	calls := slices.DeleteFunc(scenario.ListRecordedCalls(), func(call disaster.RecordedCall) bool { return call.Request == unanswered })
-	scenario.settle(disaster.SettleOptions{Calls: append(calls, makeUnansweredCall(unanswered))})
-	replay := scenario.expectCode(protocol.CodeOK, lostSite, unanswered)
-	scenario.require(replay.Response.Released == 3, "released=%d, expected 3", replay.Response.Released)
-}
-
-func TestSettlementKeepsAnIDClosed(t *testing.T) {
-	t.Parallel()
-	scenario, lostSite, _ := newCutOffSite(t, 3, false)
-	home := scenario.cluster.GetBroker(showPool, lostSite)
-	closed, cancelled, granted := makeGrant(scenario.MakeShardID(home), 1), makeGrant(scenario.MakeShardID(home), 1), makeGrant(scenario.MakeShardID(home), 1)
-	release := makeRelease(closed.ID, "refund", 0)
-	scenario.expectCode(protocol.CodeGrantNotFound, lostSite, release)
-	scenario.expectCode(protocol.CodeOK, lostSite, granted)
-	scenario.replaceSite(lostSite)
-	makeRefusedCall := func(request protocol.Request, code protocol.Code) disaster.RecordedCall {
-		return disaster.RecordedCall{ImportedCall: protocol.ImportedCall{Request: request, Response: &protocol.Response{Code: code}}}
-	}
-	scenario.settle(disaster.SettleOptions{Calls: append([]disaster.RecordedCall{
-		makeUnansweredCall(closed), makeRefusedCall(release, protocol.CodeGrantNotFound),
-		makeRefusedCall(protocol.Request{Operation: protocol.OperationCancel, ID: cancelled.ID}, protocol.CodeCancelled),
-		makeRefusedCall(protocol.Request{Operation: protocol.OperationCancel, ID: granted.ID}, protocol.CodeCancelled),
-	}, scenario.ListRecordedCalls()...)})
-	scenario.expectCode(protocol.CodeCancelled, lostSite, closed)
-	scenario.expectCode(protocol.CodeGrantNotFound, lostSite, release)
-	scenario.expectCode(protocol.CodeCancelled, lostSite, cancelled)
-	scenario.require(scenario.expectCode(protocol.CodeOK, lostSite, granted).Response.GrantState == protocol.StateConfirmed, "a closure has cancelled id=%q", granted.ID)
 }
 
 func TestRecoveredSiteSellsNothingOfAPoolWhoseCloseItHasLost(t *testing.T) {

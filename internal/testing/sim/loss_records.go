@@ -6,65 +6,9 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/server/disaster"
 )
-
-// ListRecordedCalls returns the file that a shop would give to a settlement: each write that the clients have sent, with its
-// first final response.
-func (simulator *Simulator) ListRecordedCalls() (recorded []disaster.RecordedCall) {
-	for _, call := range simulator.listDistinctWrites() {
-		response := &call.Response
-		// Without the refusal that has closed an id, the empty release of that id would prove a sold_out.
-		isListed := response.Code == protocol.CodeOK || response.Code == protocol.CodeSoldOut || response.Code == protocol.CodeGrantNotFound
-		if !isListed && call.IsFinal() || response.Code == protocol.CodeSoldOut && !isClaim(&call.Request) && call.Request.Operation != protocol.OperationAmend {
-			continue
-		}
-		recorded = append(recorded, disaster.RecordedCall{LineNumber: len(recorded) + 1, ImportedCall: protocol.ImportedCall{Request: call.Request, Response: new(*response)}})
-		if !call.IsFinal() {
-			recorded[len(recorded)-1].Response = &protocol.Response{Code: protocol.CodeTimeout}
-		}
-	}
-	simulator.addReadExpiries(recorded)
-	return recorded
-}
-
-// addReadExpiries gives a hold with an unanswered confirm or extension the body of a later read that has shown its expiry.
-// Without that body, docs/guarantees.md lets the hold get its TTL again.
-func (simulator *Simulator) addReadExpiries(recorded []disaster.RecordedCall) {
-	hasPendingWrite, expiredReads := map[string]bool{}, map[string]*protocol.Response{}
-	for _, call := range simulator.recorder.calls {
-		switch request := &call.Request; {
-		case request.Operation == protocol.OperationGetGrant && call.Response.Code == protocol.CodeOK && call.Response.Grant.State == protocol.StateExpired:
-			expiredReads[request.ID] = &call.Response
-		case !call.IsFinal() && (request.Operation == protocol.OperationConfirm || request.Operation == protocol.OperationExtend):
-			hasPendingWrite[request.ID] = true
-		}
-	}
-	for index := range recorded {
-		call := &recorded[index]
-		if read := expiredReads[call.Request.ID]; read != nil && hasPendingWrite[call.Request.ID] &&
-			call.Request.Operation == protocol.OperationGrant && call.IsSuccess() &&
-			slices.ContainsFunc(call.Request.ListItems(), func(item protocol.Item) bool { return item.Pool == read.Grant.Pool }) {
-			call.Response = new(*read)
-		}
-	}
-}
-
-// listDistinctWrites returns, in the order of their responses, the first final attempt of each write, or else its first.
-func (simulator *Simulator) listDistinctWrites() []*Call {
-	writes := slices.DeleteFunc(slices.Clone(simulator.recorder.calls), func(call *Call) bool {
-		operation := call.Request.Operation
-		return historyOperations[operation] == 0 && operation != protocol.OperationAmend || operation == protocol.OperationGetGrant || operation.IsSaleCall()
-	})
-	slices.SortStableFunc(writes, func(left, right *Call) int { return cmp.Compare(left.End, right.End) })
-	selected := map[protocol.Request]*Call{}
-	for _, call := range writes {
-		if known := selected[call.Request]; known == nil || !known.IsFinal() && call.IsFinal() {
-			selected[call.Request] = call
-		}
-	}
-	return slices.DeleteFunc(writes, func(call *Call) bool { return selected[call.Request] != call })
-}
 
 // markUnverifiedCalls exempts from the history check what docs/guarantees.md says that a recovery can lose: the effects
 // of writes without a response, and refusals other than sold_out.
@@ -106,10 +50,57 @@ func (simulator *Simulator) markUnverifiedCalls() {
 	}
 }
 
+// markLostWrites notes the writes whose effects lines restore, but not their responses.
+func (simulator *Simulator) markLostWrites(lines []disaster.OrderLine, settledAt time.Duration) {
+	byID := map[string]*disaster.OrderLine{}
+	for index := range lines {
+		byID[lines[index].Request.ID] = &lines[index]
+	}
+	for _, call := range simulator.recorder.calls {
+		request, line := &call.Request, byID[call.Request.ID]
+		if line == nil || simulator.cluster.GetRecoveryNumber(simulator.getHome(request.ID)) == 0 {
+			continue
+		}
+		id, hasID := getOperationID(request)
+		isListed := hasID && slices.Contains(line.OperationIDs, id) || !hasID && ledger.IsWriteToGrant(request) && (isSuccess(call) || line.State.Version > ledger.FirstVersion)
+		hasOtherExpiry := request.Operation == protocol.OperationGrant && slices.ContainsFunc(line.OperationIDs, func(id protocol.OperationID) bool {
+			return id.Operation == protocol.OperationExtend
+		})
+		if isListed || hasOtherExpiry {
+			simulator.loss.lostWrites[request.ID] = append(simulator.loss.lostWrites[request.ID], lostWrite{call, settledAt})
+		}
+	}
+}
+
+// lostWrite is an attempt from before a settlement.
+type lostWrite struct {
+	*Call
+	settledAt time.Duration
+}
+
+// repeatsLostWrite reports whether a call may have got the order's present state instead of the original response.
+func (simulator *Simulator) repeatsLostWrite(call *Call) bool {
+	return slices.ContainsFunc(simulator.loss.lostWrites[call.Request.ID], func(write lostWrite) bool {
+		return call != write.Call && call.End >= write.settledAt && call.End > write.End && isSameWrite(write.Request, call.Request)
+	})
+}
+
+// checkRepeatsOfLostWrites checks that none has run again, which the history check cannot see.
+func (simulator *Simulator) checkRepeatsOfLostWrites() {
+	for _, call := range simulator.recorder.calls {
+		if call.Request.ReleaseID != "" && call.IsFinal() && (!isSuccess(call) || !call.Response.Replayed) && simulator.repeatsLostWrite(call) &&
+			!simulator.mayHaveForgotten(call.Request.ID, call.End) && slices.ContainsFunc(simulator.loss.lostWrites[call.Request.ID], func(write lostWrite) bool {
+			return isSuccess(write.Call) && write.End < call.Start && isSameWrite(write.Request, call.Request)
+		}) {
+			simulator.reportViolation("%v repeats a listed operation, expected a replay", call)
+		}
+	}
+}
+
 func (simulator *Simulator) isUnverified(call *Call) bool {
 	showsOrder := call.Request.Operation == protocol.OperationRelease || call.Response.Code == protocol.CodeExpired || call.Response.Grant.State == protocol.StateExpired
 	isRefusal := call.Response.Code == protocol.CodeSoldOut || call.Response.Grant.Outcome == protocol.OutcomeSoldOut
-	return simulator.loss.unverifiedCalls[call] || showsOrder && simulator.loss.unorderedReleases[call.Request.ID] ||
+	return simulator.loss.unverifiedCalls[call] || simulator.repeatsLostWrite(call) || showsOrder && simulator.loss.unorderedReleases[call.Request.ID] ||
 		isRefusal && simulator.loss.unverifiedRefusals[call.Request.ID]
 }
 

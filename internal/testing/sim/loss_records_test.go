@@ -29,16 +29,3 @@ func TestRefusalBesideALostWriteMustStayARefusal(t *testing.T) {
 	scenario.err = nil
 	scenario.require(err != nil && strings.Contains(err.Error(), "got sold_out, and also"), "err=%v, expected a violation for %v", err, repeat)
 }
-
-// Without the line of the refusal, the empty release would prove that the grant had sold out.
-func TestRecordedCallsHaveTheRefusalThatClosedAnID(t *testing.T) {
-	t.Parallel()
-	scenario, lostSite, _ := newCutOffSite(t, 2, false)
-	grant := makeGrant(scenario.MakeID(lostSite), 2)
-	scenario.expectCode(protocol.CodeGrantNotFound, lostSite, makeRelease(grant.ID, "refund", 1))
-	scenario.submitOnce(scenario.ListSiteNodes(lostSite)[0], grant).Response = protocol.Response{Code: protocol.CodeTimeout} // The response is lost.
-	scenario.expectCode(protocol.CodeOK, lostSite, makeRelease(grant.ID, "", 0))
-	scenario.replaceSite(lostSite)
-	scenario.settleFromHistory()
-	scenario.expectCode(protocol.CodeCancelled, lostSite, grant)
-}

@@ -47,7 +47,7 @@ func (scenario *scenario) settle(options disaster.SettleOptions) disaster.Settle
 
 func (scenario *scenario) settleFromHistory() disaster.SettleResult {
 	scenario.t.Helper()
-	return scenario.settle(disaster.SettleOptions{Calls: scenario.ListRecordedCalls()})
+	return scenario.settle(disaster.SettleOptions{Lines: scenario.ListLines()})
 }
 
 func (scenario *scenario) expectUnavailable(node topology.NodeID, request protocol.Request) protocol.Code {
@@ -101,8 +101,8 @@ func requireSettlementOfCutOffSite(t *testing.T, seed uint64) {
 
 		expected := []disaster.PoolResult{{Pool: showPool, Allocated: 60, Quarantined: 30, Surplus: 17}}
 		for _, isDryRun := range []bool{true, true, false} {
-			result := scenario.settle(disaster.SettleOptions{Calls: scenario.ListRecordedCalls(), IsDryRun: isDryRun})
-			scenario.require(slices.Equal(result.Pools, expected) && result.ImportedCallCount == 6, "result=%+v, expected pools=%+v", result, expected)
+			result := scenario.settle(disaster.SettleOptions{Lines: scenario.ListLines(), IsDryRun: isDryRun})
+			scenario.require(slices.Equal(result.Pools, expected) && result.RestoredCount == 4, "result=%+v, expected pools=%+v", result, expected)
 		}
 		scenario.require(len(scenario.settleFromHistory().Shards) == 0, "the repeated settlement found frozen shards")
 		scenario.expectUnits(73, 6)
@@ -146,7 +146,7 @@ func TestTwoDestroyedMachinesAreRecoveredFromTheSurvivor(t *testing.T) {
 	}
 	replay := scenario.expectCode(protocol.CodeOK, 0, inherited).Response
 	scenario.require(replay.Replayed && replay.GrantState == protocol.StateNone, "response=%+v, expected a replay without a state", replay)
-	scenario.require(scenario.settleFromHistory().ImportedCallCount == 1, "expected the import of one call")
+	scenario.require(scenario.settleFromHistory().RestoredCount == 1, "expected the import of one call")
 
 	allEvents, _ := readEvents(0)
 	newEvents, _ := readEvents(cursor)
@@ -180,7 +180,7 @@ func TestSettlementWaitsForARetiredNodeWhichStopsAtItsFirstContact(t *testing.T)
 	scenario.RunFor(progressDelay)
 	status, _ := scenario.nodes[0].findReplica(0)
 	scenario.require(strings.Contains(status.Problem, "has retired"), "status=%+v, expected a retired replica", status)
-	_, err := scenario.Settle(disaster.SettleOptions{Calls: scenario.ListRecordedCalls()})
+	_, err := scenario.Settle(disaster.SettleOptions{Lines: scenario.ListLines()})
 	scenario.require(errors.Is(err, disaster.ErrOutdatedNodes) && strings.Contains(err.Error(), "s0-0,s0-1"), "err=%v", err)
 	for _, id := range retired {
 		scenario.nodes[id].staleCluster = nil
@@ -262,38 +262,23 @@ func TestRefusedSettlementChangesNothing(t *testing.T) {
 	order := makeGrant(scenario.MakeID(lostSite), 10)
 	scenario.expectCode(protocol.CodeOK, lostSite, order)
 	scenario.replaceSite(lostSite)
-	for expected, request := range map[string]protocol.Request{
-		`pool="show" has surplus=-1`:            makeGrant(scenario.MakeID(lostSite), 21),
-		"other parameters":                      makeGrant(order.ID, 9),
-		"quantity=11 exceeds remaining=10":      makeRelease(order.ID, "a", 11),
-		"neither the shard nor the file":        {Operation: protocol.OperationConfirm, ID: scenario.MakeID(lostSite)},
-		`line=9: no shard knows pool="unknown"`: {Operation: protocol.OperationGrant, ID: scenario.MakeID(lostSite), Pool: "unknown", Quantity: 1},
-		"was created with limit=90":             {Operation: protocol.OperationCreatePool, Pool: showPool, Quantity: 91},
-		"not in the cluster":                    makeGrant("@nowhere:a", 1),
+	line := makeLine(order)
+	diverged := makeNextLine(line, makeRelease(order.ID, "a", 1))
+	diverged.State.Version = line.State.Version
+	for expected, file := range map[string]disaster.SettleOptions{
+		`pool="show" has surplus=-1`:            makeFile(line, makeLine(makeGrant(scenario.MakeID(lostSite), 21))),
+		"line=1 has another request":            makeFile(line, makeLine(makeGrant(order.ID, 9))),
+		"but line=1 has version=1":              makeFile(line, diverged),
+		`line=2: no shard knows pool="unknown"`: makeFile(line, makeLine(makePoolGrant(scenario.MakeID(lostSite), "unknown", 1))),
+		`no shard knows pool="misspelled"`:      makePoolFile(disaster.PoolLine{Name: "misspelled"}),
+		"was created with limit=90":             makePoolFile(disaster.PoolLine{Name: showPool, HasCreation: true, CreatedLimit: 91}),
+		"was not deleted":                       makePoolFile(disaster.PoolLine{Name: showPool, IsDeleted: true}),
+		"not in the cluster":                    makeFile(line, makeLine(makeGrant("@nowhere:a", 1))),
 	} {
-		calls := append(scenario.ListRecordedCalls(), disaster.RecordedCall{ImportedCall: protocol.ImportedCall{Request: request}, LineNumber: 9})
-		_, err := scenario.Settle(disaster.SettleOptions{Calls: calls})
-		scenario.require(err != nil && strings.Contains(err.Error(), expected), "err=%v, expected %q", err, expected)
+		scenario.expectRefusedSettlement(file, expected)
 	}
-	scenario.require(scenario.settleFromHistory().ImportedCallCount == 1, "a refused settlement has imported the order")
+	scenario.require(scenario.settleFromHistory().RestoredCount == 1, "a refused settlement has imported the order")
 	scenario.expectUnits(10, 0)
-	scenario.finish()
-}
-
-func TestHoldWithoutAResponseExpiresOnlyIfItWasResold(t *testing.T) {
-	t.Parallel()
-	scenario, lostSite, _ := newCutOffSite(t, 3, false)
-	resold, open := makeHold(scenario.MakeID(lostSite), 30, time.Second), makeHold(scenario.MakeID(lostSite), 20, time.Hour)
-	scenario.expectCode(protocol.CodeOK, lostSite, resold)
-	scenario.expectCode(protocol.CodeOK, lostSite, open)
-	scenario.replaceSite(lostSite)
-	calls := scenario.ListRecordedCalls()
-	for index := range calls {
-		calls[index].Response = nil
-	}
-	scenario.settle(disaster.SettleOptions{Calls: calls})
-	scenario.expectCode(protocol.CodeExpired, lostSite, protocol.Request{Operation: protocol.OperationConfirm, ID: resold.ID})
-	scenario.expectCode(protocol.CodeOK, lostSite, protocol.Request{Operation: protocol.OperationConfirm, ID: open.ID})
 	scenario.finish()
 }
 

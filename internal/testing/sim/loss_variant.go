@@ -8,6 +8,7 @@ import (
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/escrow/orderstate"
 	"github.com/escrowd/escrowd/internal/server/disaster"
 )
 
@@ -95,18 +96,62 @@ func (run *lossRun) loseMachines() (returnMachines func() func()) {
 	return returnMachines
 }
 
+// settle follows the runbook: it lists the unanswered refunds and raises only after a deficit.
 func (run *lossRun) settle() {
-	run.simulator.RunFor(maxResponseTime) // The calls in progress end.
-	calls := run.simulator.ListRecordedCalls()
-	// The final checks then find a remotely durable write only if a copy has kept it. Its pool can be deleted between two tries.
-	isOmitted := func(call disaster.RecordedCall) bool {
-		return !run.mayLackCopy && call.Request.IsRemote && !call.IsUncertain() && !run.simulator.mayHaveForgotten(call.Request.ID, run.simulator.now)
-	}
+	simulator := run.simulator
+	simulator.RunFor(maxResponseTime) // The calls in progress end.
+	lines := simulator.ListLines()
+	options := disaster.SettleOptions{Lines: run.omitRemoteOrders(lines)}
 	run.repeatCommand(func() error {
-		_, err := run.simulator.Settle(disaster.SettleOptions{Calls: slices.DeleteFunc(slices.Clone(calls), isOmitted)})
+		_, err := simulator.Settle(options)
+		if errors.Is(err, disaster.ErrDeficit) {
+			simulator.statistics["event: deficit"]++
+			lines = simulator.listLines(true)
+			options.Lines = run.omitRemoteOrders(lines)
+			_, err = simulator.Settle(options)
+		}
 		return err
 	})
+	simulator.verifyLines(lines.Orders)
 	run.runLoad()
+}
+
+// omitRemoteOrders leaves an order to the off-site copy if its last change was remotely durable.
+func (run *lossRun) omitRemoteOrders(lines disaster.Lines) disaster.Lines {
+	remoteVersions := map[string]uint64{}
+	for _, call := range run.simulator.recorder.calls {
+		if id := call.Request.ID; call.Request.IsRemote && isSuccess(call) && !run.mayLackCopy && !run.simulator.mayHaveForgotten(id, run.simulator.now) {
+			remoteVersions[id] = max(remoteVersions[id], call.Response.Grant.Version)
+		}
+	}
+	lines.Orders = slices.DeleteFunc(slices.Clone(lines.Orders), func(line disaster.OrderLine) bool {
+		isOmitted := line.State.Version > 0 && line.State.Version == remoteVersions[line.Request.ID]
+		if isOmitted {
+			run.simulator.statistics["event: order without a line"]++
+		}
+		return isOmitted
+	})
+	return lines
+}
+
+// verifyLines reads each listed order. It must have the line's state, or a later version.
+func (simulator *Simulator) verifyLines(lines []disaster.OrderLine) {
+	lines = slices.DeleteFunc(slices.Clone(lines), func(line disaster.OrderLine) bool { return len(line.State.Items) == 0 })
+	reads := make([]*Call, len(lines))
+	for index, line := range lines {
+		id := line.Request.ID
+		reads[index] = simulator.SubmitUntilFinal(simulator.getHome(id).GetSiteIndex(), protocol.Request{Operation: protocol.OperationGetGrant, ID: id}, nil)
+	}
+	simulator.WaitForResponses(reads...)
+	for index, line := range lines {
+		actual := line
+		if setGrant(&actual, &reads[index].Response.Grant); simulator.err != nil || simulator.mayHaveForgotten(line.Request.ID, simulator.now) {
+			continue
+		}
+		if actual.State.Version < line.State.Version || actual.State.Version == line.State.Version && !orderstate.HasSameContent(&actual.State, &line.State) {
+			simulator.reportViolation("%v has %s, but its line had %s", reads[index], orderstate.Format(&actual.State), orderstate.Format(&line.State))
+		}
+	}
 }
 
 // repeatCommand interrupts a command at random calls, ever less often.

@@ -20,15 +20,18 @@ func TestSettlementImportsTheReleaseOfALostGrantOfTheOperator(t *testing.T) {
 	allocated := scenario.GetTotals(showPool).Allocated
 
 	scenario.dropCopyMessages(0)
-	lines := []disaster.RecordedCall{scenario.recordWrite(0, makeRelease(order.ID, "refund", 3))}
+	lines := []disaster.OrderLine{scenario.recordWrite(0, makeRelease(order.ID, "refund", 3))}
 	for index := range 1500 { // These fill more than a request.
-		lines = append(lines, makeLine(protocol.Request{Operation: protocol.OperationCancel, ID: fmt.Sprintf("@s0/0:%0200d", index)}, nil))
+		lines = append(lines, makeCancelledLine(fmt.Sprintf("@s0/0:%0200d", index)))
 	}
 	operatorID := scenario.listOperatorGrants(showPool, order.ID)[0].ID
-	lines = append(lines, scenario.recordWrite(0, makeRelease(operatorID, "unsold", 2)))
+	withheld, release := makeGrant(operatorID, 3), makeRelease(operatorID, "unsold", 2)
+	withheld.Reference = order.ID
+	scenario.expectCode(protocol.CodeOK, 0, release)
+	lines = append(lines, makeNextLine(makeLine(withheld), release))
 	scenario.network.observePacket = nil
 	scenario.replaceSite(0)
-	scenario.settle(makeFile(lines...))
+	scenario.settleWithInterruptions(makeFile(lines...), 0.03)
 	scenario.expectOrder(operatorID, protocol.StateConfirmed, 1)
 	scenario.expectUnits(allocated-2, 0)
 }

@@ -159,6 +159,7 @@ func (simulator *Simulator) CheckHistory() {
 		return
 	}
 	simulator.checkUnverifiedRefusals()
+	simulator.checkRepeatsOfLostWrites()
 	if simulator.recorder.hasOrders {
 		simulator.checkOrders()
 		return

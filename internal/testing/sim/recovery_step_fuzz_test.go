@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,25 +59,20 @@ func (mutator stepMutator) drawImport(id string) protocol.Import {
 		{Operation: protocol.OperationIncreaseLimit, Pool: showPool, Quantity: 2, Query: &protocol.Query{}},
 		{Operation: protocol.OperationCreatePool, Pool: "other", Quantity: 100},
 	}
-	edits := []protocol.Request{
-		{Operation: protocol.OperationConfirm},
-		{Operation: protocol.OperationCancel},
-		{Operation: protocol.OperationExtend, ReleaseID: "extension", TTLMillis: 60_000},
-		{Operation: protocol.OperationRelease, ReleaseID: "release", Pool: showPool, Quantity: 1},
-		{Operation: protocol.OperationAmend, ReleaseID: "amendment", Cart: makeCart(0)},
+	imported := protocol.Import{Request: decisions[mutator.IntN(len(decisions))], IsForced: mutator.IntN(2) == 0}
+	if request := &imported.Request; request.Operation != protocol.OperationCreatePool {
+		request.ID, imported.OperationIDs = id, []protocol.OperationID{{ID: "release"}}
 	}
-	mutator.Shuffle(len(edits), reflect.Swapper(edits))
-	imported := protocol.Import{ID: id}
-	for _, request := range slices.Concat([]protocol.Request{decisions[mutator.IntN(len(decisions))]}, edits[:mutator.IntN(4)]) {
-		request.ID = id
-		call := protocol.ImportedCall{Request: request}
-		if mutator.IntN(3) == 0 {
-			call.Response = &protocol.Response{Code: []protocol.Code{protocol.CodeOK, protocol.CodeTimeout}[mutator.IntN(2)], Grant: protocol.Grant{Pool: showPool, Quantity: 2, Remaining: 2}}
+	if request := imported.Request; request.Operation == protocol.OperationAdjust {
+		imported.State = &protocol.OrderState{Outcome: protocol.OutcomeGranted}
+	} else if request.Operation == protocol.OperationGrant {
+		imported.State = &protocol.OrderState{
+			Version: mutator.Uint64N(6), Outcome: protocol.OutcomeGranted, State: protocol.State(1 + mutator.IntN(4)), IsAmended: true, ExpiresAtMillis: wallEpoch.Milliseconds() + mutator.Int64N(60_000),
+			Chosen: protocol.Item{Pool: showPool, Quantity: 2}, Items: []protocol.Item{{Pool: "other", Quantity: 2}, {Pool: showPool, Quantity: 3 + mutator.Int64N(2)}},
 		}
-		for mutator.IntN(3) == 0 {
-			mutator.mutateValue(reflect.ValueOf(&call).Elem())
+		if imported.State.State <= protocol.StateConfirmed {
+			imported.State.Items[mutator.IntN(2)].Remaining = 1 + mutator.Int64N(2)
 		}
-		imported.Calls = append(imported.Calls, call)
 	}
 	for mutator.IntN(3) == 0 {
 		mutator.mutateValue(reflect.ValueOf(&imported).Elem())
@@ -101,7 +95,7 @@ func TestMutatedRecoveryStepsStopNoNode(t *testing.T) {
 			scenario.replaceSite(0)
 			for range 300 {
 				recovery := protocol.RecoveryRequest{
-					Step: protocol.RecoveryStepVerifiedImport, RecoveriesHash: scenario.cluster.HashRecoveries(), ImportVersion: protocol.ImportVersion,
+					Step: protocol.RecoveryStepImport, RecoveriesHash: scenario.cluster.HashRecoveries(),
 					Imports: []protocol.Import{mutator.drawImport(fmt.Sprint("@s0/0:", mutator.IntN(100)))}, Settlements: []protocol.Settlement{{Pool: showPool, CreatedLimit: 1000}},
 				}
 				if mutator.IntN(3) == 0 {

@@ -158,3 +158,20 @@ func TestEarlyAttemptsPrepareRoutingAndMoveNoRights(t *testing.T) {
 	scenario.require(follower.pools[scheduledPool].AttemptRate > 500, "figures=%+v, expected an AttemptRate above 500", follower.pools[scheduledPool])
 	scenario.finish()
 }
+
+// Each side of a cut stamps the id with other parameters, and the merge keeps those of the lower stamp.
+func TestSaleCallGetsNoConflictBeforeItsStampIsFinal(t *testing.T) {
+	scenario := newCheckout(t, 90)
+	scenario.expectAtShards(protocol.CodeOK, showPool, scenario.cluster.ListShards())
+	scenario.Partition(scenario.ListSiteNodes(2))
+	scenario.RunFor(2 * time.Second)
+	scenario.expectPendingSites(scenario.makeSiteSaleCall(protocol.OperationOpenPool, "incident", 0), 2)
+	scenario.RunFor(2 * time.Second)
+	open, closing := scenario.makeSiteSaleCall(protocol.OperationOpenPool, "incident", 2), scenario.makeSiteSaleCall(protocol.OperationClosePool, "incident", 2)
+	scenario.expectPendingSites(closing, 0, 1)
+	repeat := scenario.submitOnce(scenario.GetLeader(open.Query.Shard), open)
+	scenario.require(repeat.Response.Code.IsRetryable() && repeat.Response.Report == nil, "%v, expected a retryable code without pending sites", repeat)
+	scenario.Heal()
+	scenario.expectCode(protocol.CodeOK, 2, open)
+	scenario.expectCode(protocol.CodeIDConflict, 2, closing)
+}

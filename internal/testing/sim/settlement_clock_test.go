@@ -32,7 +32,7 @@ func TestSettlementKeepsAHoldForItsTTLOnAnyWallClocks(t *testing.T) {
 		scenario.expectCode(protocol.CodeOK, lostSite, kept)
 		scenario.expectCode(protocol.CodeOK, lostSite, abandoned)
 		scenario.replaceSite(lostSite)
-		scenario.settleWithWallOffsets(disaster.SettleOptions{Calls: scenario.ListRecordedCalls()}, lostSite, offsets[0], offsets[1])
+		scenario.settleWithWallOffsets(disaster.SettleOptions{Lines: scenario.ListLines()}, lostSite, offsets[0], offsets[1])
 		settledAt := scenario.GetTime()
 		scenario.RunFor(dueAt - time.Second - settledAt)
 		confirm := scenario.Execute(lostSite, protocol.Request{Operation: protocol.OperationConfirm, ID: kept.ID})
@@ -55,7 +55,7 @@ func TestSettlementExpiresAResoldHoldOnAWallClockThatIsBehind(t *testing.T) {
 		file := makeFile(scenario.recordWrite(lostSite, hold))
 		scenario.RunFor(3 * time.Second)
 		if resale := scenario.recordWrite(lostSite, makeGrant(scenario.MakeID(lostSite), 30)); !assumesSold {
-			file = makeFile(file.Calls[0], resale)
+			file = makeFile(file.Lines.Orders[0], resale)
 		}
 		scenario.replaceSite(lostSite)
 		file.AssumesSold = assumesSold

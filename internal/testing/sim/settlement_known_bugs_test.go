@@ -16,44 +16,10 @@ func TestKnownBugSettlementClosesAnIDForEveryScope(t *testing.T) {
 	knownbug.ExpectFailure(t, "-> cancelled", func(t *testing.T) {
 		scenario, lostSite, _ := newCutOffSite(t, 2, false)
 		cancel := protocol.Request{Operation: protocol.OperationCancel, ID: scenario.MakeID(lostSite)}
-		response := scenario.recordWrite(lostSite, restrictToOtherPools(cancel)).Response
+		line := scenario.recordWrite(lostSite, restrictToOtherPools(cancel))
 		scenario.replaceSite(lostSite)
-		scenario.settle(makeFile(makeLine(cancel, response)))
+		scenario.settle(makeFile(line))
 		scenario.expectCode(protocol.CodeOK, lostSite, makeGrant(cancel.ID, 1))
-	})
-}
-
-// See journal/bug-restored-pool-reopened.md.
-func TestKnownBugRestoreReopensAPoolWhoseCloseIsNotListed(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "the closed pool sells", func(t *testing.T) {
-		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 90)
-		options := disaster.RecoverOptions{Shards: scenario.cluster.ListShards()}
-		scenario.require(scenario.updateBackup(disk.NewMemoryFS()).AddToOptions(scenario.cluster, &options) == nil, "the backup is unreadable")
-		scenario.expectCode(protocol.CodeOK, 0, scenario.makeSiteSaleCall(protocol.OperationClosePool, "close", 0))
-		scenario.config.SkipsStateChecks = true
-		scenario.destroySite(0)
-		scenario.restoreShards(options)
-		grant := scenario.Execute(0, makeGrant(scenario.MakeID(0), 1))
-		scenario.require(grant.Response.Code != protocol.CodeOK, "the closed pool sells: %v", grant)
-	})
-}
-
-// See journal/bug-settlement-of-unanswered-choice.md.
-func TestKnownBugSettlementRefusesAChoiceWithoutAKnownPool(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "needs its response", func(t *testing.T) {
-		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
-		scenario.createPoolAt(0, "parking", 10)
-		scenario.RunFor(witnessDelay)
-		scenario.dropCopyMessages(0)
-		choice := makeChoice(scenario.MakeID(0), 1, 3, "parking", showPool)
-		scenario.expectCode(protocol.CodeOK, 0, choice)
-		refund := scenario.recordWrite(0, makeRelease(choice.ID, "refund", 1))
-		refund.Response.Grant = protocol.Grant{Remaining: refund.Response.Grant.Remaining} // The API's body has no pool.
-		scenario.network.observePacket = nil
-		scenario.replaceSite(0)
-		scenario.settle(makeFile(makeUnansweredCall(choice), refund))
 	})
 }
 

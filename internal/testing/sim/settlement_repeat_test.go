@@ -9,14 +9,36 @@ import (
 	"github.com/escrowd/escrowd/internal/server/disaster"
 )
 
-// sealOnlyEnvironment interrupts a settlement after its seal.
-type sealOnlyEnvironment struct{ commandEnvironment }
+// stepInterrupter interrupts a settlement before step.
+type stepInterrupter struct {
+	commandEnvironment
+	step protocol.RecoveryStep
+}
 
-func (environment sealOnlyEnvironment) Execute(calls []disaster.Call) ([]protocol.Response, error) {
-	if len(calls) > 0 && calls[0].Request.Query.Recovery.Step == protocol.RecoveryStepSettle {
+func (environment stepInterrupter) Execute(calls []disaster.Call) ([]protocol.Response, error) {
+	if len(calls) > 0 && calls[0].Request.Query.Recovery.Step == environment.step {
 		return nil, errInterrupted
 	}
 	return environment.commandEnvironment.Execute(calls)
+}
+
+func (scenario *scenario) settleUntilStep(options disaster.SettleOptions, step protocol.RecoveryStep) {
+	scenario.t.Helper()
+	coordinator := scenario.newCoordinator()
+	coordinator.Environment = stepInterrupter{commandEnvironment{scenario.Simulator}, step}
+	_, err := coordinator.Settle(options)
+	scenario.require(errors.Is(err, errInterrupted), "err=%v, expected an interruption", err)
+}
+
+func TestSealedShardTakesNoLineThatNeedsUnits(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 2, false)
+	order, omitted := scenario.recordWrite(lostSite, makeGrant(scenario.MakeID(lostSite), 5)), scenario.recordWrite(lostSite, makeGrant(scenario.MakeID(lostSite), 2))
+	scenario.replaceSite(lostSite)
+	scenario.settleUntilStep(makeFile(order), protocol.RecoveryStepActivate)
+	scenario.expectRefusedSettlement(makeFile(order, omitted), "has begun to free the surplus")
+	scenario.settle(makeFile(makeNextLine(order, makeRelease(order.Request.ID, "refund", 1))))
+	scenario.expectLimitAndUnallocated(showPool, 90, 86)
 }
 
 func TestAssumedSaleIsCompletedAfterItsSealAndAnotherRecovery(t *testing.T) {
@@ -27,10 +49,7 @@ func TestAssumedSaleIsCompletedAfterItsSealAndAnotherRecovery(t *testing.T) {
 	}
 	scenario.RunFor(witnessDelay)
 	scenario.replaceSite(0)
-	coordinator := scenario.newCoordinator()
-	coordinator.Environment = sealOnlyEnvironment{commandEnvironment{scenario.Simulator}}
-	_, err := coordinator.Settle(disaster.SettleOptions{AssumesSold: true})
-	scenario.require(errors.Is(err, errInterrupted), "err=%v, expected the interruption", err)
+	scenario.settleUntilStep(disaster.SettleOptions{AssumesSold: true}, protocol.RecoveryStepSettle)
 	scenario.RunFor(witnessDelay)
 	scenario.replaceSite(1)
 	scenario.settle(disaster.SettleOptions{AssumesSold: true})

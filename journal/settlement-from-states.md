@@ -1,0 +1,1 @@
+# Settling from each order's state
