@@ -36,7 +36,7 @@ func TestRestoreWholeCluster(t *testing.T) {
 	f.runBlock("Restore", "fra/0 17 true", "sin/2 17 true")
 	requireStep(": >orders.jsonl; escrowd cluster settle --orders orders.jsonl", 1, "is empty")
 	requireStep(`echo '{"name":"parking","limit":90,"open":true}' >orders.jsonl; escrowd cluster settle --orders orders.jsonl`, 0, "settled every pool", "closes the")
-	requireStep("escrowd grant create show-1 1 --id @fra:early", exitRefused, "pool_closed")
+	requireStep("escrowd grant create show-1 1 --id @fra:early", exitClosed, "pool_closed")
 	requireStep("escrowd pool open show-1", 0)
 	f.waitUntilHealthy()
 

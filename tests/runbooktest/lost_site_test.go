@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const exitRefused = 2
+const exitRefused, exitClosed = 2, 7
 
 func formatOrderLine(id, pool string, quantity int) string {
 	units := fmt.Sprintf(`"pool":%q,"quantity":%d`, pool, quantity)

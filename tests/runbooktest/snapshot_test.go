@@ -40,7 +40,7 @@ func TestRestoredSnapshotsThatKeepSelling(t *testing.T) {
 	f.waitForResult("escrowd grant get @fra:lost", exitNotFound)
 
 	f.runBlock("Restored snapshots", "fra/0 1 true", "fra/1 1 true", "fra/2 1 true")
-	f.settleFromRecords(`{"op":"grant","id":"@fra:lost","pool":"show-1","quantity":3}`)
+	f.settleFromRecords(formatOrderLine("@fra:lost", "show-1", 3))
 	f.waitForResult("escrowd grant get @fra:lost", 0, "granted confirmed 3")
 	f.verifyRecovery()
 }
