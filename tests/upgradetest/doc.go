@@ -1,3 +1,3 @@
-// Package upgradetest upgrades each release to this build, and this build to a synthetic next release.
+// Package upgradetest upgrades the previous release to this build with a full stop, and this build to a synthetic next release.
 // It needs the build tag "upgrade".
 package upgradetest

@@ -33,7 +33,7 @@ type poolTotals struct{ limit, allocated, held int64 }
 
 type recordedCall struct{ method, path, body, response string }
 
-// shop uses only calls that every release has, and records their responses.
+// shop records the responses to its calls.
 type shop struct {
 	t        *testing.T
 	manifest devcluster.Manifest
@@ -90,11 +90,9 @@ func runConcurrently(count int, action func(index int)) {
 	_ = group.Wait()
 }
 
-func (shop *shop) sellPools(format int) {
-	if format >= 5 { // Earlier formats save no such refusals.
-		shop.recordPost(0, "/v1/grants", `{"id": "early", "pool": "large", "quantity": 1}`)
-		shop.recordPost(0, "/v1/grants/closed/confirm", "")
-	}
+func (shop *shop) sellPools() {
+	shop.recordPost(0, "/v1/grants", `{"id": "early", "pool": "large", "quantity": 1}`)
+	shop.recordPost(0, "/v1/grants/closed/confirm", "")
 	for pool, limit := range createdLimits {
 		shop.sendCall(0, http.MethodPut, "/v1/pools/"+pool, fmt.Sprintf(`{"limit": %d}`, limit))
 	}

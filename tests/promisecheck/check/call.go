@@ -19,11 +19,9 @@ type call struct {
 	exportLines []record.Body
 	// page holds the body of a successful list or feed read.
 	page record.Page
-	// isBeforeUpgrade is set if an earlier release may have responded. Some of those saved no 404 and no 422.
+	// isBeforeUpgrade is set if an earlier release may have responded. Some of those saved no 404, no 422 and no 409 of a cancel,
+	// and could decide a delayed copy of an attempt that got 423.
 	isBeforeUpgrade bool
-	// isBeforeFinalization is set if the cluster may have had version 8, which saves no 409 of a cancel, and
-	// can decide a delayed copy of an attempt that got 423.
-	isBeforeFinalization bool
 }
 
 // getOutcome returns the outcome that the response shows for the call's id, or "".
@@ -57,7 +55,7 @@ func (call *call) showsCurrentState() bool { return call.showsRemaining() && !ca
 
 // isSaved reports whether every repeat of this write must get the same response.
 func (call *call) isSaved() bool {
-	return call.IsSuccess() || call.Status == http.StatusConflict && (call.Operation != record.CancelIfHeld || !call.isBeforeFinalization || call.IsReplayed) ||
+	return call.IsSuccess() || call.Status == http.StatusConflict && (call.Operation != record.CancelIfHeld || !call.isBeforeUpgrade || call.IsReplayed) ||
 		(!call.isBeforeUpgrade || call.IsReplayed) && (call.Status == http.StatusNotFound || call.Status == http.StatusUnprocessableEntity)
 }
 
@@ -74,7 +72,7 @@ func (call *call) isProvisional() bool {
 
 // canTakeEffect is false for an attempt that got 423. Any other can be the one that decided its request.
 func (call *call) canTakeEffect() bool {
-	return call.Status != http.StatusLocked || call.isBeforeFinalization
+	return call.Status != http.StatusLocked || call.isBeforeUpgrade
 }
 
 // getExpiry returns the expires_at of the response, or 0.

@@ -17,10 +17,10 @@ func TestAttemptThatGotPoolClosedHasNoEffect(t *testing.T) {
 	requireViolations(t, makeTourFixture, []plantedDefect{{OrderHistory, "id=order", deleteCalls("exchange", "replay")}})
 }
 
-func TestAttemptThatGotPoolClosedCanTakeEffectBeforeTheFinalization(t *testing.T) {
+func TestAttemptThatGotPoolClosedCanTakeEffectBeforeAnUpgrade(t *testing.T) {
 	calls := makeTourFixture()
 	deleteCalls("exchange", "replay")(calls)
-	if report := calls.verifyRecord(testOptions, record.Event{Kind: record.Finalization, End: convertSeconds(6)}); len(report.Violations[OrderHistory]) > 0 {
+	if report := calls.verifyRecord(testOptions, record.Event{Kind: record.Upgrade, End: convertSeconds(7)}); len(report.Violations[OrderHistory]) > 0 {
 		t.Fatal(report)
 	}
 }

@@ -26,8 +26,6 @@ func (checker *checker) indexRecord(input record.Record) {
 		recorded.End = recorded.End.Add(checker.options.ClockTolerance)
 		parsed := checker.parseCall(recorded)
 		parsed.isBeforeUpgrade = slices.ContainsFunc(checker.events[record.Upgrade], func(event record.Event) bool { return parsed.Start < event.End })
-		parsed.isBeforeFinalization = len(checker.events[record.Upgrade]) > 0 ||
-			slices.ContainsFunc(checker.events[record.Finalization], func(event record.Event) bool { return parsed.Start < event.End.Add(timestampTolerance) })
 		checker.calls = append(append(checker.calls, parsed), convertExportToReads(parsed)...)
 		if parsed.Operation == record.CreatePool && parsed.IsSuccess() && !parsed.IsTour {
 			checker.pools[parsed.Pool] = &poolHistory{name: parsed.Pool, initialLimit: parsed.Quantity, opensAt: parsed.OpensAt, deletionStart: never, deletionEnd: never}

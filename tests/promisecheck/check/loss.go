@@ -25,12 +25,6 @@ func (checker *checker) mayShowLostCommit(call *call) bool {
 	return checker.getLossEnd(call) != 0 && !slices.ContainsFunc(checker.events[record.Destruction], func(event record.Event) bool { return event.End < call.Start })
 }
 
-// mayAwaitSettlement reports whether start to end overlaps the time from a destruction to its settlement.
-func (checker *checker) mayAwaitSettlement(start, end record.Time) bool {
-	return slices.ContainsFunc(checker.events[record.Destruction], func(event record.Event) bool { return event.End <= end }) &&
-		slices.ContainsFunc(checker.events[record.Loss], func(event record.Event) bool { return event.End >= start })
-}
-
 // checkCallsBeforeDestruction checks the record as if it ended at the destruction. Nothing was lost by then, so no exemption applies.
 func (checker *checker) checkCallsBeforeDestruction(input record.Record) {
 	if len(checker.events[record.Destruction]) == 0 {

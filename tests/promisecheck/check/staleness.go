@@ -92,10 +92,6 @@ func (checker *checker) checkStatus(read *call, pool *poolHistory, status record
 		return
 	}
 	start, end := read.Start.Add(-maxStatusAge), read.End
-	if checker.mayReachPreviousBuild(read) && checker.mayAwaitSettlement(start, end) { // A node of 121a5fa5 calls those figures complete.
-		checker.report.Coverage["status/unsettled_at_previous_build"]++
-		return
-	}
 	checker.report.Coverage["status/complete/"+read.Driver]++
 	if pool.deletionEnd < start {
 		checker.addViolation(FreshStatus, "pool=%s was deleted by %v: %v", pool.name, pool.deletionEnd, read)
@@ -114,13 +110,6 @@ func (checker *checker) checkStatus(read *call, pool *poolHistory, status record
 		pool.allocated.upper.getValue(start)+volume.started.getValue(end)-volume.started.getValue(start))
 	checkMember("limit", status.Limit, pool.limit.lower.addSteps(start, end, -1), pool.limit.upper.addSteps(start, end, 1))
 	checkMember("available", status.Available, status.Limit-status.Allocated, status.Limit-status.Allocated)
-}
-
-// mayReachPreviousBuild relies on the node only for the direct driver, since proxies and clients select their own.
-func (checker *checker) mayReachPreviousBuild(read *call) bool {
-	return slices.ContainsFunc(checker.events[record.PreviousBuild], func(event record.Event) bool {
-		return read.End >= event.Start && read.Start <= event.End && (read.Driver != "http" || read.Node == event.Description)
-	})
 }
 
 // checkListedNames checks that a complete page has every live pool of its range that is older than maxStatusAge.

@@ -49,26 +49,17 @@ func TestSitesHaveAtMostTheAvailableUnits(t *testing.T) {
 	}
 }
 
-// The machines are destroyed at 31 s and settled at 35 s. Each status has a wrong limit.
-func TestOnlyThePreviousBuildMayHaveWrongFiguresBeforeASettlement(t *testing.T) {
-	for _, test := range []struct {
-		startSeconds, upgradeSeconds float64
-		driver, node                 string
-		isStale                      bool
-	}{
-		{33, 40, "http", "old", false}, {35.9, 40, "http", "old", false}, {33, 40, "proxy-http", "new", false},
-		{33, 40, "http", "new", true}, {33, 32, "proxy-http", "old", true}, {29, 40, "http", "old", true}, {36.2, 40, "http", "old", true},
-	} {
+// The machines are destroyed at 31 s and settled at 35 s.
+func TestCompleteStatusMustBeRightBeforeASettlementToo(t *testing.T) {
+	for _, startSeconds := range []float64{29, 33, 35.9, 36.2} {
 		calls := makeCorrectFixture()
 		status := `{"name":"p","limit":20,"allocated":7,"available":13,"complete":true}`
-		poll := calls.addCall("poll", test.startSeconds, record.Request{Operation: record.GetPool, Pool: "p"}, 200, status)
-		poll.RetryLoopStart, poll.Driver, poll.Node = 0, test.driver, test.node
+		calls.addCall("poll", startSeconds, record.Request{Operation: record.GetPool, Pool: "p"}, 200, status).RetryLoopStart = 0
 		report := calls.verifyRecord(testOptions,
 			record.Event{Kind: record.Destruction, Start: convertSeconds(31), End: convertSeconds(31)},
-			record.Event{Kind: record.Loss, Start: convertSeconds(28), End: convertSeconds(35)},
-			record.Event{Kind: record.PreviousBuild, End: convertSeconds(test.upgradeSeconds), Description: "old"})
-		if _, isStale := report.Violations[FreshStatus]; isStale != test.isStale {
-			t.Errorf("test=%+v: got %v", test, report)
+			record.Event{Kind: record.Loss, Start: convertSeconds(28), End: convertSeconds(35)})
+		if len(report.Violations[FreshStatus]) == 0 {
+			t.Errorf("startSeconds=%v: got %v, expected a violation for the wrong limit", startSeconds, report)
 		}
 	}
 }

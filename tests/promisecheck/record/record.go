@@ -213,10 +213,6 @@ const (
 	Destruction EventKind = "destruction"
 	// Upgrade is the end of an older binary's part of the record.
 	Upgrade EventKind = "upgrade"
-	// PreviousBuild is a time before a settlement in which the node in Description runs the previous release.
-	PreviousBuild EventKind = "previous_build"
-	// Finalization is the successful command that ends a rolling upgrade.
-	Finalization EventKind = "finalization"
 )
 
 // Event is something that is known about the cluster from outside.

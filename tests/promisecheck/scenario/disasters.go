@@ -109,9 +109,6 @@ func (run *run) recoverAndSettle(lostSite string, recoverFlags ...string) {
 		run.requireSuccess(fmt.Errorf("the settlement accepted path=%q with a truncated line", callsPath))
 	}
 	run.requireSuccess(os.WriteFile(callsPath, content, 0o600))
-	if run.prepareSettlement != nil {
-		run.prepareSettlement(callsPath)
-	}
 	run.runWithInterruptions("cluster", "settle", "--calls", callsPath)
 	run.recorder.AddEvent(record.Loss, knownUntil, lostSite)
 	run.expectRecovery()

@@ -10,9 +10,6 @@ import (
 // RollingUpgrade moves a cluster from Options.Binary to Options.NextBinary, which supports a higher cluster version.
 var RollingUpgrade = Scenario{Name: "rolling-upgrade", sites: twoSites, script: upgradeWithoutStop}
 
-// SettlementDuringUpgrade loses a site while Options.Binary and Options.NextBinary are mixed, and rolls back after the settlement.
-var SettlementDuringUpgrade = Scenario{Name: "settlement-during-upgrade", sites: twoSites, script: settleDuringUpgrade}
-
 func upgradeWithoutStop(run *run) {
 	oldBinary, nextBinary := run.options.Binary, run.options.NextBinary
 	run.startLoad()
@@ -47,34 +44,6 @@ func upgradeWithoutStop(run *run) {
 	run.recorder.AddEvent(record.Available, availableSince, "")
 }
 
-func settleDuringUpgrade(run *run) {
-	oldBinary, nextBinary := run.options.Binary, run.options.NextBinary
-	run.startLoadWithRemoteWrites()
-	run.restartOnBinary(nextBinary, "fra-0", "iad-0", "iad-1")
-	run.expectProgressFor(saleCycleDuration)
-
-	// The commands and two of the new machines run the next build, on empty disks.
-	killedAt := record.GetTime()
-	run.killNodes(initialVoters...)
-	run.applyToNodes("swap the machine of", run.deployment.SwapMachine, stopped, initialVoters)
-	run.requireSuccess(run.deployment.SetBinary(oldBinary))
-	run.startNodes("fra-0")
-	run.requireSuccess(run.deployment.SetBinary(nextBinary))
-	run.prepareSettlement = func(callsPath string) { // Only the recovered site must run the command's build.
-		_, err := run.cluster.RunConfigCommand(run.ctx, "cluster", "settle", "--calls", callsPath)
-		run.expectError(err, "nodes=fra-0 of a recovered site run another release")
-		run.restartOnBinary(nextBinary, "fra-0")
-		run.recorder.AddEvent(record.PreviousBuild, killedAt, "fra-0")
-	}
-	run.recoverAndSettle("fra", "--site", "fra")
-	run.recorder.AddEvent(record.PreviousBuild, killedAt, "iad-2")
-
-	run.restartOnBinary(oldBinary, "fra-0", "fra-1", "fra-2", "iad-0", "iad-1")
-	run.expectProgress()
-	run.restartOnBinary(nextBinary, run.listNodes(running)...)
-	run.requireSuccess(run.finalizeUpgrade())
-}
-
 func (run *run) restartOnBinary(binary string, names ...string) {
 	for _, name := range names {
 		run.stopNodes(name)
@@ -90,12 +59,7 @@ func (run *run) startOnBinary(binary, name string) {
 
 func (run *run) finalizeUpgrade() error {
 	run.logAction("finalize the upgrade")
-	startedAt := record.GetTime()
-	err := run.deployment.RunAdminCommand(run.getNode("fra-0"), "cluster", "finalize-upgrade")
-	if err == nil {
-		run.recorder.AddEvent(record.Finalization, startedAt, "")
-	}
-	return err
+	return run.deployment.RunAdminCommand(run.getNode("fra-0"), "cluster", "finalize-upgrade")
 }
 
 func (run *run) expectError(err error, fragment string) {

@@ -20,7 +20,7 @@ import (
 // Options configures the run of a scenario.
 type Options struct {
 	Binary, OldBinary string
-	// NextBinary is used only by RollingUpgrade and SettlementDuringUpgrade.
+	// NextBinary is used only by RollingUpgrade.
 	NextBinary string
 	Seed       uint64
 	// RoundCount is the length of the random scenarios.
@@ -42,8 +42,6 @@ type run struct {
 	proxies       *cluster.Proxies
 	sites         []cluster.Site
 	isOnOldBinary bool
-	// isUpgrade is set if any part of the run has an older binary.
-	isUpgrade bool
 	// hasDisaster is set once the script has lost or restored several disks of a shard, which may halt it.
 	hasDisaster     bool
 	hasRemoteWrites bool
@@ -54,8 +52,6 @@ type run struct {
 	load            *traffic.Load
 	lastAction      string
 	err             error
-	// prepareSettlement, unless it is nil, precedes the first settlement with a complete file.
-	prepareSettlement func(callsPath string)
 }
 
 // Execute runs the scenario in an empty directory, and leaves record.jsonl and the cluster's files there.
@@ -92,7 +88,6 @@ func (run *run) startCluster(scenario Scenario, directory string) {
 	var credentials traffic.Credentials
 	var err error
 	run.sites, run.isOnOldBinary = scenario.sites, scenario.IsUpgrade
-	run.isUpgrade = scenario.IsUpgrade || run.options.NextBinary != ""
 	binary := run.options.Binary
 	if scenario.IsUpgrade {
 		binary = run.options.OldBinary
@@ -172,7 +167,7 @@ func (run *run) startLoad() {
 	var err error
 	run.load, err = run.client.StartLoad(run.ctx, traffic.Workload{
 		PoolPrefix: "load", OrdersPerSecond: run.options.OrdersPerSecond, Seed: run.options.Seed, Timeout: run.getRequestTimeout(),
-		IsBasic: run.isOnOldBinary, HasRemoteWrites: run.hasRemoteWrites, ReusesIDs: !run.isUpgrade, KeepsTourPools: run.isUpgrade,
+		IsBasic: run.isOnOldBinary, HasRemoteWrites: run.hasRemoteWrites, ReusesIDs: !run.isOnOldBinary,
 	})
 	run.requireSuccess(err)
 	run.sleepFor(time.Second)

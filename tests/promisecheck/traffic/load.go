@@ -31,8 +31,6 @@ type Workload struct {
 	HasRemoteWrites bool
 	// ReusesIDs sends grants with the ids of deleted pools, which earlier releases accept.
 	ReusesIDs bool
-	// KeepsTourPools omits the deletion of tour pools, after which cluster version 8 can execute an order's calls again.
-	KeepsTourPools bool
 }
 
 // Load starts orders at a fixed rate, however slow the responses are. To bound the retries in an outage,

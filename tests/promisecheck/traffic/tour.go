@@ -53,9 +53,7 @@ func (load *Load) startTour(ctx context.Context) error {
 	load.goroutines.Go(func() {
 		load.generateOrders(ctx, pools, max(1, load.workload.OrdersPerSecond/3), load.workload.Seed<<32, func(order *order) { order.runTourOrder(pools) })
 	})
-	if !load.workload.KeepsTourPools {
-		load.goroutines.Go(func() { load.runCancelledShows(ctx, prefix, pools) })
-	}
+	load.goroutines.Go(func() { load.runCancelledShows(ctx, prefix, pools) })
 	return nil
 }
 
