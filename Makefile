@@ -4,7 +4,7 @@ GO_MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './bu
 LONG_TEST := ESCROWD_LONG_TESTS=1 go test -count 1 -timeout 2h
 SIMULATED_PACKAGES := ./internal/testing/sim ./internal/replication/...
 
-.PHONY: build test test-long test-simulated test-simulated-samples test-after-runbook test-real-time promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook test-upgrade model lint lint-js generate
+.PHONY: build test test-long test-simulated test-simulated-samples test-real-time promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook test-upgrade model lint lint-js generate
 
 build:
 	go build -o bin/escrowd ./cmd/escrowd
@@ -19,13 +19,9 @@ test-long: test-simulated test-real-time
 test-simulated:
 	$(LONG_TEST) $(SIMULATED_PACKAGES)
 
-# Go caches these results, which leaves a later `make test` only the packages that mostly wait.
+# These have the samples of `make test`, which must pass with fewer seeds too.
 test-simulated-samples:
-	go test $(SIMULATED_PACKAGES)
-
-# Together these take less time than test-real-time, whose last package runs alone for two minutes.
-test-after-runbook: test-runbook
-	$(MAKE) test
+	go test -timeout 2h $(SIMULATED_PACKAGES)
 
 test-real-time:
 	$(LONG_TEST) $$(go list ./... | grep -vxF "$$(go list $(SIMULATED_PACKAGES))")
@@ -59,9 +55,9 @@ test-balancers: build
 test-runbook: build
 	go test -tags runbook -count 1 -parallel 9 ./tests/runbooktest
 
-# Upgrades a cluster under load to a synthetic next release, and rolls it back. Needs Linux.
+# Upgrades the previous release with a full stop, and this build to a synthetic next release without one. Needs Linux.
 test-upgrade:
-	go test -tags upgrade -count 1 ./tests/upgradetest
+	go test -tags upgrade -count 1 -parallel 2 -timeout 30m ./tests/upgradetest
 
 # Needs spin and a C compiler.
 model:

@@ -115,6 +115,7 @@ Each entry records one decision or bug: the problem, the options with their numb
 - [The simulator's totals did not balance just after some settlements](imbalance-after-a-settlement.md)
 - [Evolvable formats and the cluster version](cluster-version.md)
 - [Checking the upgrade to disk format 5](upgrade-to-format-5.md)
+- [One full stop into cluster version 10](full-stop-upgrade.md)
 
 ### Measurements
 
@@ -153,6 +154,7 @@ Each entry records one decision or bug: the problem, the options with their numb
 - [Two seeds without progress](two-stalled-seeds.md)
 - [Simulator sweeps of earlier commits](earlier-sweeps.md)
 - [The default tests sample their sweeps](test-suite-on-two-cores.md)
+- [CI runs in lanes with their own cores](ci-lanes.md)
 
 ### Reviews and merges
 
