@@ -22,6 +22,7 @@ for platform in $platforms; do
     -ldflags "-s -w -X github.com/escrowd/escrowd/internal/base/buildinfo.releaseVersion=$version" \
     -o "$staging_directory/$name/escrowd" ./cmd/escrowd
   cp -R LICENSE README.md CHANGELOG.md docs deploy/escrowd@.service "$staging_directory/$name"
+  rm "$staging_directory/$name/docs/pages.go"
   mkdir "$staging_directory/$name/deploy"
   cp deploy/{alerts.yml,haproxy.cfg,nginx.conf} "$staging_directory/$name/deploy"
   tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"

@@ -42,3 +42,16 @@ func TestAttemptRateOfBatchesIsTheirMean(t *testing.T) {
 		}
 	}
 }
+
+func TestChoiceCountsInTheRateOfThePoolThatGrantsIt(t *testing.T) {
+	scenario := newCheckout(t, 1)
+	scenario.createPoolAt(0, "back", 1e6)
+	scenario.expectCode(protocol.CodeOK, 0, makeGrant(scenario.MakeID(0), 1))
+	follower := &changeFollower{shard: scenario.GetCluster().GetOrigin(showPool)}
+	scenario.WaitForResponses(scenario.runArrivals(time.Second/200, 4*time.Second, func() *Call {
+		return scenario.submitAtHome(makeChoice(scenario.MakeShardID(follower.shard), 1, 1, showPool, "back"), nil)
+	})...)
+	scenario.readChanges(follower)
+	soldOutRate, sellingRate := follower.pools[showPool].AttemptRate, follower.pools["back"].AttemptRate
+	scenario.require(soldOutRate == 0 && sellingRate > 100, "soldOutRate=%v sellingRate=%v, expected 0 and about 200", soldOutRate, sellingRate)
+}
