@@ -40,6 +40,16 @@ and two tests of necessary stalls resumed: such a witness may have been readmitt
 its readmission is on another witness's record, or it responds to the poll, or it returns later and halts the shard. The stall oracle permits no wait for a node that has been stopped throughout one timeout of a fault-free leader (`absence.go`).
 The loss oracle of the fault sequences omits a witness that is retired on the restored disks and unreachable at the restore.
 
+## Results
+
+| Check | Result |
+| --- | --- |
+| The reproduction above | Every shard grants, and so does the request for 8,000 units |
+| From the start of the processes to a leader, in three reboots of an idle site | 1.1 to 1.4 s, of which 1 s is the wait for a contradiction. That wait was kept, since it alone catches a rollback beside a retired witness that runs |
+| The same until the promise check's load is served, in five runs that shared four cores | 1.5 to 2.4 s. Two runs exceeded the documented 2 s |
+| All 7,077 fault sequences of depth 2 on six layouts, and 400 seeds | No violation |
+| 800 random sequences of depth 6 | 42 permitted losses, as before the change. Six stalls, against four: the two others also occur under `witness_not_retired` |
+
 ## What it leaves
 
 - A witness that fails within 15 s before the power loss, or during it, is never retired, because the shard has no leader. That is the case which the wait exists for.

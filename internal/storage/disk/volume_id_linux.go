@@ -27,7 +27,7 @@ func (d *Directory) GetVolumeID() VolumeID {
 	if err != nil {
 		return VolumeID{}
 	}
-	defer unix.Close(descriptor) //nolint:errcheck // Nothing was written.
+	defer unix.Close(descriptor)
 	// The st_dev of btrfs names a subvolume, and no block device.
 	var info btrfsInfo
 	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), btrfsInfoRequest, uintptr(unsafe.Pointer(&info))); errno == 0 {
