@@ -72,6 +72,7 @@ func (router *router) receiveRequests(from topology.NodeID, requests []protocol.
 func (engine *Engine) prefetchRecords(shard topology.ShardID, request *protocol.Request) {
 	if leader := engine.findLeader(shard); leader != nil && request.ID != "" {
 		leader.leadership.PrefetchRecord(request.ID)
+		leader.PrefetchPool(request.Pool)
 	}
 }
 

@@ -10,6 +10,15 @@ const (
 	prefetchGroupSize = 8
 )
 
+// PrefetchPool prepares the decision of a grant, which should follow within a few dozen calls.
+func (allocator *Allocator) PrefetchPool(name string) {
+	if pool := allocator.pools.byName[name]; pool != nil {
+		cpucache.LoadObject(&pool.rights)
+		cpucache.LoadObject(&pool.isTouched)
+		cpucache.LoadObject(allocator.ledger.GetPool(name))
+	}
+}
+
 // prefetchPools loads the state of the first pools breadth first, so that the pointers to each depth have had time to arrive.
 func prefetchPools(pools []*pool) {
 	pools = pools[:min(len(pools), prefetchGroupSize)]
