@@ -24,7 +24,8 @@ Each entry records one decision or bug: the problem, the options with their numb
 | [Recovery under a fixed fault model](recovery-fault-model.md) | Restored and empty disks confirm nothing, under a fixed list of faults instead of ever more special cases. | Yes |
 | [Retiring a silent witness](witness-retirement.md) | A witness that has been silent for 15 s is retired by a logged step, so that a long-dead node stops no site after a power loss. | Yes |
 | [Off-site copies, backups and remote durability](off-site-copy.md) | Each shard's record log is copied to another site, and a write can wait for that copy. | Yes |
-| [Recovering from lost commits](settlement.md) | A shard that may have lost commits restarts owning nothing, and the shop's records decide what was sold. | Yes |
+| [Recovering from lost commits](settlement.md) | A shard that may have lost commits restarts owning nothing, and the shop's records decide what was sold. | Yes, but the next entry replaces its file of calls |
+| [Settling from each order's state](settlement-from-states.md) | The shop gives each order's last state and version, so that a settlement infers no history. | Yes |
 | [Adding shards and sites](growth.md) | Every earlier shard records a new one before it serves, so no configuration file decides which shards exist. | Yes |
 | [Which mechanisms pay](mechanisms-that-pay.md) | Six proposed simplifications were measured, each by switching a mechanism off. | Yes |
 | [The record on-sale](record-on-sale.md) | A million attempts a second on 130,000 small pools is far out of reach, mostly for the messages that move units. | Yes |
