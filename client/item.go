@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,9 +76,8 @@ func readItemHeader(item []byte) *callframe.Call {
 func (client *Client) relayItem(ctx context.Context, call *itemCall) (response Response, err error) {
 	call.needsJSONBody = true
 	err = client.executeItem(ctx, call, func() error {
-		body := append(response.Body[:0], call.response.Body...)
 		response = call.response
-		response.Body = body
+		response.Body = slices.Clone(response.Body)
 		return nil
 	})
 	if errors.Is(err, ErrUnavailable) && response.Status < http.StatusInternalServerError {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strconv"
 	"syscall"
@@ -61,6 +62,11 @@ func deployEscrowd(ctx context.Context, options *options, processes *processGrou
 
 func startDevCluster(ctx context.Context, options *options, processes *processGroup, layout *workload.Cluster, limits []int64) (*escrowdSystem, error) {
 	processes.stopSignal = syscall.SIGTERM // "escrowd dev" then stops its nodes.
+	if options.escrowdThreadCount > 0 {    // The driver's own runtime has already started.
+		if err := os.Setenv("GOMAXPROCS", strconv.Itoa(options.escrowdThreadCount)); err != nil {
+			return nil, err
+		}
+	}
 	err := processes.startServer(ctx, options.basePort, "escrowd", "dev", "--temporary", "--dir", devDirectoryName,
 		"--sites", strconv.Itoa(layout.SiteCount), "--nodes-per-site", strconv.Itoa(layout.NodesPerSite),
 		"--replicas", strconv.Itoa(options.copyCount), "--base-port", strconv.Itoa(options.basePort))

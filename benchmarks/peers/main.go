@@ -31,6 +31,7 @@ type options struct {
 	cutStart, cutDuration time.Duration
 
 	escrowdMode            string
+	escrowdThreadCount     int
 	valkeyIOThreadCount    int
 	valkeyAckInterval      time.Duration
 	tigerBeetleClientCount int
@@ -99,6 +100,7 @@ func parseOptions(command string, arguments []string) *options {
 	flags.DurationVar(&options.cutStart, "cut-start", 12*time.Second, "regions: time at which site 0 is cut off from the others")
 	flags.DurationVar(&options.cutDuration, "cut-duration", 5*time.Second, "regions: duration of the cut")
 	flags.StringVar(&options.escrowdMode, "escrowd-mode", modeClient, "client (the Go client, with its Batch if batch is above 1), hashed (the same with MakeID), shard (POST /v1/batch with ids of the node's shard), home (hashed ids, to each one's leader) or any (to any node)")
+	flags.IntVar(&options.escrowdThreadCount, "escrowd-threads", 0, "GOMAXPROCS of each node; 0 for the default of escrowd dev")
 	flags.IntVar(&options.valkeyIOThreadCount, "valkey-io-threads", 1, "io-threads of the Valkey primary")
 	flags.DurationVar(&options.valkeyAckInterval, "valkey-ack-interval", 0, "interval between extra requests for replica acknowledgements; 0 disables")
 	flags.IntVar(&options.tigerBeetleClientCount, "tigerbeetle-clients", 1, "client sessions shared by the callers; each coalesces concurrent calls")
