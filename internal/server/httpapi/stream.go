@@ -140,8 +140,9 @@ func isBlank(line []byte) bool { return len(bytes.TrimSpace(line)) == 0 }
 // rejectLines gives all calls one result without parsing them.
 func (stream *stream) rejectLines(lines []byte, problem *Problem, detail string) {
 	callCount := 0
-	for isCall := false; len(lines) > 0; {
-		if _, lines, isCall = stream.cutLine(lines); isCall {
+	for len(lines) > 0 {
+		_, rest, isCall := stream.cutLine(lines)
+		if lines = rest; isCall {
 			callCount++
 		}
 	}
