@@ -55,3 +55,14 @@ The Go code simplified those rules, and the models and [the specification](../sp
 Absolute clocks and numbered packets had limited the earlier models to two or three ticks and packets, at 13 to 22 million states. `streams.pml` has timers that count down, and one bit for "built after the last lowering".
 Its runs therefore have any number of ticks, packets, resets and failovers, in 0.1 to 1.4 million states per set of bounds. Sequence numbers and terms are checked apart, on one stream.
 Four streams at once did not finish within 7 million states, so each set of bounds has at most three. All variants in CI take 79 s of one core, and include 66 seeded bugs.
+
+The larger bounds ran once, and found no violation:
+
+| Bounds | Millions of states |
+| --- | --- |
+| Delayed packets on two streams: member to broker to member; member to broker to broker; broker to broker to member | 38.0; 32.1; 46.8 |
+| Holder rows, beside a member and two units; on a bound's stream | 1.3; 0.7 |
+| A hand-off: at a third broker; at its two ends; with the home's packets delayed; with a member's bound | 0.4; 0.4; 8.8; 22.9 |
+| One more packet: pages; terms | 36.0; 18.5 |
+
+The bounds `EVERYTHING` join four delayed streams with every feature. They are too large for an exhaustive search. Three randomized bitstate searches of 12 million states each found nothing, which covers only a small part.

@@ -184,8 +184,10 @@ mtype = {
 #define HAS_HANDOFF 1
 #endif
 
-#if defined(BROKERS) || defined(LARGE_SITE) || defined(LARGE_MEMBER) || defined(LARGE_BOUND) || defined(LARGE_DELAYED_HANDOFF) || defined(EVERYTHING)
+#if defined(BROKERS) || defined(LARGE_SITE) || defined(LARGE_MEMBER) || defined(LARGE_BOUND) || defined(EVERYTHING)
 #define DELAYED 15
+#elif defined(LARGE_DELAYED_HANDOFF)
+#define DELAYED 1
 #endif
 #ifndef DELAYED
 #define DELAYED 0
