@@ -39,6 +39,7 @@ func Parse(path string, content []byte) (lines disaster.Lines, err error) {
 func addLine(lines *disaster.Lines, text []byte, lineNumber int) error {
 	var kind struct {
 		Name  jsontext.Value `json:"name"`
+		Limit jsontext.Value `json:"limit"`
 		Delta jsontext.Value `json:"delta"`
 		Op    jsontext.Value `json:"op"`
 	}
@@ -49,7 +50,7 @@ func addLine(lines *disaster.Lines, text []byte, lineNumber int) error {
 	switch {
 	case kind.Op != nil:
 		return errors.New("member op belongs to a file of calls; expected the state of an order, an adjustment or a pool")
-	case kind.Name != nil:
+	case kind.Name != nil || kind.Limit != nil:
 		line, err := parsePoolLine(text)
 		line.LineNumber = lineNumber
 		lines.Pools = append(lines.Pools, line)

@@ -64,7 +64,7 @@ type MintedRaise struct {
 // MintedRaises is in the order of the record log. Filling it needs no event loop.
 type MintedRaises []MintedRaise
 
-// AddRecord gives a raise of formats 1 to 5 no pool and no units, which its record lacks.
+// AddRecord gives no pool and no units to a raise whose record lacks them: one of formats 1 to 5, or one that was imported after its pool's deletion.
 func (raises *MintedRaises) AddRecord(stored recordlog.Record) error {
 	key, isDecision := bytes.CutPrefix(stored.Key, []byte(increaseRecordPrefix))
 	if !isDecision {
@@ -79,8 +79,7 @@ func (raises *MintedRaises) AddRecord(stored recordlog.Record) error {
 	if hasClaim {
 		request.Query.Claim = binary.BigEndian.Uint32(claim)
 	}
-	if header.eventType == protocol.EventAdjusted {
-		pool, units, _ := decodeHeaderPool(header.pools)
+	if pool, units, _ := decodeHeaderPool(header.pools); header.eventType == protocol.EventAdjusted && units > 0 {
 		request.Pool, request.Quantity = string(pool), units
 	}
 	*raises = append(*raises, MintedRaise{Request: request, Offset: stored.Offset})

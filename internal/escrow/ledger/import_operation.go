@@ -100,7 +100,7 @@ func (record *Record) canInclude(request *protocol.Request) bool {
 	case protocol.OperationExtend:
 		return record.TTLMillis > 0
 	case protocol.OperationAmend:
-		return state.IsAmended && !slices.ContainsFunc(request.Cart.Items, func(item protocol.Item) bool {
+		return !slices.ContainsFunc(request.Cart.Items, func(item protocol.Item) bool {
 			requested, _ := record.FindItem(item.Pool)
 			return item.Quantity > state.FindItem(item.Pool).Quantity-requested.Quantity || -item.Quantity > getReturnedUnits(item.Pool)
 		})

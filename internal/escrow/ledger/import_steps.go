@@ -46,12 +46,16 @@ func (current *importer) planSteps() (steps []func()) {
 	if isHeld && listed.State == protocol.StateConfirmed {
 		steps = append(steps, confirmHold)
 	}
-	if listed.IsAmended && !saved.IsAmended || !slices.EqualFunc(saved.Items, listed.Items, func(savedItem, item protocol.Item) bool {
-		return savedItem.Pool == item.Pool && savedItem.Quantity == item.Quantity && savedItem.Remaining >= item.Remaining
-	}) {
-		steps = append(steps, func() { current.addUnits(protocol.EventAmended) })
+	// The amendments have added what the quantities have gained, also if it has been returned since.
+	amended := slices.Clone(listed.Items)
+	for index, item := range amended {
+		savedItem := saved.FindItem(item.Pool)
+		amended[index].Remaining = max(item.Remaining, savedItem.Remaining+max(item.Quantity-savedItem.Quantity, 0))
 	}
-	if slices.ContainsFunc(saved.Items, func(item protocol.Item) bool { return item.Remaining > listed.FindItem(item.Pool).Remaining }) {
+	if listed.IsAmended && !saved.IsAmended || !slices.Equal(amended, saved.Items) {
+		steps = append(steps, func() { current.addUnits(protocol.EventAmended, amended) })
+	}
+	if slices.ContainsFunc(slices.Concat(saved.Items, amended), func(item protocol.Item) bool { return item.Remaining > listed.FindItem(item.Pool).Remaining }) {
 		steps = append(steps, current.returnExcessUnits)
 	}
 	return steps
@@ -62,14 +66,14 @@ func (current *importer) makeChangeID() string {
 	return fmt.Sprint("settlement-", current.record.getNextVersion())
 }
 
-// adoptItems gives the record the listed pools and quantities, and returns the listed units of each of its RangeItems.
-func (current *importer) adoptItems() (itemUnits []int64) {
+// adoptItems gives the record the listed pools and quantities, and returns what each of its RangeItems has if items remain.
+func (current *importer) adoptItems(items []protocol.Item) (itemUnits []int64) {
 	record, listed := &current.record, current.imported.State
 	if !record.IsCart() && !listed.IsAmended {
-		return []int64{listed.FindItem(record.Pool).Remaining}
+		return []int64{items[0].Remaining}
 	}
 	record.convertToCart()
-	named := slices.Clone(listed.Items)
+	named := slices.Clone(items)
 	for index := range named {
 		named[index].Quantity = named[index].Remaining
 	}
@@ -84,10 +88,10 @@ func (current *importer) adoptItems() (itemUnits []int64) {
 	return itemUnits
 }
 
-// addUnits raises each item that has fewer than the listed units, and saves the record.
-func (current *importer) addUnits(eventType protocol.EventType) {
+// addUnits raises each item that has fewer units than in items, and saves the record.
+func (current *importer) addUnits(eventType protocol.EventType, items []protocol.Item) {
 	record := &current.record
-	linkedCount, additions := max(len(record.Items), 1), current.adoptItems()
+	linkedCount, additions := max(len(record.Items), 1), current.adoptItems(items)
 	current.changeRecord(func() {
 		for index, item := range slices.Collect(record.RangeItems) {
 			units := max(additions[index]-item.Remaining, 0)
@@ -114,7 +118,7 @@ func (current *importer) addUnits(eventType protocol.EventType) {
 
 func (current *importer) returnExcessUnits() {
 	record, request := &current.record, protocol.Request{Operation: protocol.OperationRelease, ID: current.id, ReleaseID: current.makeChangeID()}
-	itemUnits := current.adoptItems()
+	itemUnits := current.adoptItems(current.imported.State.Items)
 	for index, item := range slices.Collect(record.RangeItems) {
 		itemUnits[index] = item.Remaining - itemUnits[index]
 	}
@@ -130,12 +134,12 @@ func (current *importer) grantAgain() {
 	record.ConfirmedUnits, record.HasCancelResult, record.IsCancelled = 0, false, false
 	if record.TTLMillis == 0 {
 		record.State = protocol.StateConfirmed
-		current.addUnits(protocol.EventGranted)
+		current.addUnits(protocol.EventGranted, listed.Items)
 		return
 	}
 	if record.State = protocol.StateHeld; listed.State == protocol.StateHeld {
 		record.ExpiresAtMillis, record.ExtendedUntilMillis = min(record.ExpiresAtMillis, listed.ExpiresAtMillis), listed.ExpiresAtMillis
 	}
-	current.addUnits(protocol.EventHeld)
+	current.addUnits(protocol.EventHeld, listed.Items)
 	current.AddHold(current.id, record)
 }

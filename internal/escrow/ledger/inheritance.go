@@ -145,13 +145,14 @@ func (ledger *Ledger) InheritPage(placement Placement, page *InheritedPage, endO
 	for _, entry := range page.entries {
 		switch {
 		case entry.record != nil && entry.record.IsAdjustment && entry.record.Quantity < 0:
-			pool := ledger.openPool(entry.record.Pool)
-			pool.changeQuarantine(func() { pool.decreaseLimit(placement, -entry.record.Quantity) })
+			if pool := ledger.openPool(entry.record.Pool); !pool.IsDeleted() { // An import can follow the purge.
+				pool.changeQuarantine(func() { pool.decreaseLimit(placement, -entry.record.Quantity) })
+			}
 		case entry.record != nil && !entry.record.IsAdjustment:
 			err = cmp.Or(err, ledger.inheritGrant(entry.key, entry.record), ledger.inheritPartialReturn(entry.key, entry.record))
 		case entry.returnedItem != nil:
 			err = cmp.Or(err, ledger.inheritReturnedItem(entry.returnedItem, entry.isPartial))
-		case entry.limit != nil:
+		case entry.limit != nil && !ledger.isPoolDeleted([]byte(entry.key[len(limitRecordPrefix):])):
 			pool := ledger.AddPool(entry.key[len(limitRecordPrefix):], entry.limit.CreatedLimit)
 			pool.changeQuarantine(func() { pool.editRow().Limit = entry.limit.NetUnits })
 		case entry.sale != nil:

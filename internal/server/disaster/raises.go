@@ -30,7 +30,7 @@ func (s *settlement) addMintedRaises(lines []*OrderLine) ([]*OrderLine, error) {
 			case !isFrozen:
 			case line == nil:
 				lines = append(lines, minted)
-			case s.isErased(line):
+			case line.State.Outcome == protocol.OutcomeCancelled || s.isErased(line):
 				*line = *minted
 			case line.Request.Operation == protocol.OperationAdjust && (raise.Pool == "" || isSameRequest(&line.Request, &raise)):
 				line.Request.Query = raise.Query

@@ -43,13 +43,15 @@ type lossState struct {
 	// lostOrders has, until the settlement, the last commits of destroyed nodes for the ids with unanswered writes.
 	lostOrders map[string]*disaster.OrderLine
 	lostWrites map[string][]lostWrite
+	// closedIDs had a line with protocol.OutcomeCancelled.
+	closedIDs map[string]bool
 }
 
 func newLossState() lossState {
 	return lossState{
 		retiredShards: map[protocol.Retirement]*committedShard{}, unverifiedCalls: map[*Call]bool{},
 		unverifiedRefusals: map[string]bool{}, unorderedReleases: map[string]bool{},
-		lostOrders: map[string]*disaster.OrderLine{}, lostWrites: map[string][]lostWrite{},
+		lostOrders: map[string]*disaster.OrderLine{}, lostWrites: map[string][]lostWrite{}, closedIDs: map[string]bool{},
 	}
 }
 

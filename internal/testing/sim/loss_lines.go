@@ -78,7 +78,7 @@ func (simulator *Simulator) makeOrderLine(calls []*Call, decidesUnanswered bool)
 		calls = slices.DeleteFunc(slices.Clone(calls), func(call *Call) bool { return call.End < start })
 	case lost != nil && slices.ContainsFunc(calls, isSuccess): // A later response shows the outcome of the unanswered grant.
 		return *lost, true
-	case slices.ContainsFunc(calls, closesID):
+	case slices.ContainsFunc(calls, closesID) && !slices.ContainsFunc(calls, func(call *Call) bool { return call.Request.Operation == protocol.OperationAdjust }):
 		return disaster.OrderLine{
 			Request: protocol.Request{Operation: protocol.OperationGrant, ID: calls[0].Request.ID}, State: protocol.OrderState{Outcome: protocol.OutcomeCancelled},
 		}, true
@@ -154,6 +154,11 @@ func addResponses(line *disaster.OrderLine, calls []*Call) {
 			}
 		case grant.Outcome == protocol.OutcomeGranted && grant.Version >= line.State.Version:
 			setGrant(line, grant)
+		}
+	}
+	for _, call := range calls { // This cancel has followed a deletion, which may be unanswered and lost.
+		if call.Request.Operation == protocol.OperationCancel && call.Response.Grant.Outcome == protocol.OutcomeCancelled && call.Request.Scope == nil {
+			applyReturn(line, &protocol.Request{Operation: protocol.OperationCancel})
 		}
 	}
 }

@@ -61,6 +61,9 @@ func (simulator *Simulator) markLostWrites(lines []disaster.OrderLine, settledAt
 		if line == nil || simulator.cluster.GetRecoveryNumber(simulator.getHome(request.ID)) == 0 {
 			continue
 		}
+		if line.State.Outcome == protocol.OutcomeCancelled {
+			simulator.loss.closedIDs[request.ID] = true
+		}
 		id, hasID := getOperationID(request)
 		isListed := hasID && slices.Contains(line.OperationIDs, id) || !hasID && ledger.IsWriteToGrant(request) && (isSuccess(call) || line.State.Version > ledger.FirstVersion)
 		hasOtherExpiry := request.Operation == protocol.OperationGrant && slices.ContainsFunc(line.OperationIDs, func(id protocol.OperationID) bool {
@@ -100,7 +103,9 @@ func (simulator *Simulator) checkRepeatsOfLostWrites() {
 func (simulator *Simulator) isUnverified(call *Call) bool {
 	showsOrder := call.Request.Operation == protocol.OperationRelease || call.Response.Code == protocol.CodeExpired || call.Response.Grant.State == protocol.StateExpired
 	isRefusal := call.Response.Code == protocol.CodeSoldOut || call.Response.Grant.Outcome == protocol.OutcomeSoldOut
-	return simulator.loss.unverifiedCalls[call] || simulator.repeatsLostWrite(call) || showsOrder && simulator.loss.unorderedReleases[call.Request.ID] ||
+	// The refusal that has closed the id is lost, and the history check would find no cause for that outcome.
+	showsLostClosure := call.Request.Operation == protocol.OperationGetGrant && call.Response.Grant.Outcome == protocol.OutcomeCancelled && simulator.loss.closedIDs[call.Request.ID]
+	return simulator.loss.unverifiedCalls[call] || showsLostClosure || simulator.repeatsLostWrite(call) || showsOrder && simulator.loss.unorderedReleases[call.Request.ID] ||
 		isRefusal && simulator.loss.unverifiedRefusals[call.Request.ID]
 }
 

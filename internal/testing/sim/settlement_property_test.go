@@ -11,7 +11,6 @@ import (
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
-	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
 // orderWorkload sends one call at a time to site 0.
@@ -29,7 +28,7 @@ type orderWorkload struct {
 // Each loss takes the commits from a random call on. After the settlement and the repeats of the unanswered calls, every
 // order, version and counter must be as before it.
 func TestSettlementRestoresRandomOrders(t *testing.T) {
-	runSeeds(t, longtest.SelectSweep[uint64](24, 400), func(t *testing.T, seed uint64) {
+	runSeeds(t, 384, func(t *testing.T, seed uint64) {
 		siteCount := 1 + int(seed%2)
 		scenario := newScenario(t, Config{Seed: seed, ShardCounts: slices.Repeat([]int{3}, siteCount)}, 10_000)
 		scenario.cluster.EventRetention = time.Hour
@@ -78,7 +77,10 @@ func (workload *orderWorkload) runLoss() {
 	}
 	clear(workload.unanswered)
 	for _, request := range workload.acknowledged {
-		if call := workload.Execute(0, request); request.ReleaseID != "" && orders[request.ID].Outcome != 0 {
+		if orders[request.ID].Outcome == 0 && !slices.Contains(workload.livePools, request.Pool) { // Its pools are deleted.
+			continue
+		}
+		if call := workload.Execute(0, request); request.ReleaseID != "" || isClaim(&request) {
 			workload.require(isSuccess(call) && call.Response.Replayed, "%v, expected a replay", call)
 		}
 	}
