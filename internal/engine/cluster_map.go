@@ -122,8 +122,8 @@ func (engine *Engine) getUnknownShardCode(id string) protocol.Code {
 	return protocol.CodeInvalidRequest
 }
 
-// isMisrouted reports whether a forwarded id has another home than shard. The packets of an earlier build have no
-// layout hash, so a relayed sender with a wrong configuration would give the id a second home.
+// isMisrouted reports whether a forwarded id has another home than shard. Executing it would give the id
+// a second home, if the layout hash had missed the sender's wrong configuration.
 func (engine *Engine) isMisrouted(shard topology.ShardID, request *protocol.Request) bool {
 	if failpoint.IsEnabled("misrouted_id_executed") {
 		return false

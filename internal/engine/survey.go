@@ -64,7 +64,7 @@ func (engine *Engine) makeReport() *protocol.NodeReport {
 	report := &protocol.NodeReport{
 		Version: buildinfo.GetVersion(), IsReady: engine.IsReady(), Replicas: engine.getReplicaStatuses(), Witnessed: engine.replicas.ListWitnessed(),
 		ClusterVersion: engine.GetClusterVersion(), MinClusterVersion: protocol.SupportedVersions.Min, MaxClusterVersion: protocol.SupportedVersions.Max,
-		OffSite: &protocol.CopyReport{Copies: copies, Records: engine.copies.ListHolderRecords()}, Map: engine.makeMapReport(),
+		OffSite: protocol.CopyReport{Copies: copies, Records: engine.copies.ListHolderRecords()}, Map: engine.makeMapReport(),
 	}
 	if writtenAt := engine.config.DiskWrittenAt; !writtenAt.IsZero() {
 		report.DiskAge = time.UnixMilli(engine.now.WallMillis).Sub(writtenAt)
@@ -72,8 +72,8 @@ func (engine *Engine) makeReport() *protocol.NodeReport {
 	return report
 }
 
-func (engine *Engine) makeMapReport() *protocol.MapReport {
-	cluster, report := engine.config.Cluster, &protocol.MapReport{KnownMapVersion: engine.getKnownMapVersion()}
+func (engine *Engine) makeMapReport() protocol.MapReport {
+	cluster, report := engine.config.Cluster, protocol.MapReport{KnownMapVersion: engine.getKnownMapVersion()}
 	for _, site := range cluster.Sites {
 		report.NodeCounts = append(report.NodeCounts, len(site.Nodes))
 	}

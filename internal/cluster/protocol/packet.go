@@ -97,7 +97,7 @@ type LeaderNotice struct {
 	OutputDelay time.Duration
 	// IsSpaceLow is set in the notices that a leader repeats while it refuses new holds for lack of storage.
 	IsSpaceLow bool
-	// MapVersion is the committed version of a shard that serves. It is 0 in the notice of an earlier build.
+	// MapVersion is the committed version of a shard that serves.
 	MapVersion uint32
 }
 

@@ -138,9 +138,9 @@ type RecoveryReport struct {
 	CopyAges []CopyAge
 	// StartedAtMillis accompanies Phase. It is the Unix time from which a new incarnation has decided calls, or 0 if that is unknown.
 	StartedAtMillis int64
-	// WallMillis accompanies Phase. It is the Unix time of the leader, or 0 at an earlier release.
+	// WallMillis accompanies Phase. It is the Unix time of the leader.
 	WallMillis int64
-	// Data accompanies Logs. It is nil at an earlier build.
+	// Data accompanies Logs.
 	Data *NodeData
 }
 

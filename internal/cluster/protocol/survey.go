@@ -31,10 +31,8 @@ type NodeReport struct {
 	Witnessed []WitnessStatus
 	// ClusterVersion is the one that the node has saved. The other two are its SupportedVersions.
 	ClusterVersion, MinClusterVersion, MaxClusterVersion Version
-	// OffSite is nil in the report of an earlier build.
-	OffSite *CopyReport
-	// Map is nil in the report of an earlier build.
-	Map *MapReport
+	OffSite                                              CopyReport
+	Map                                                  MapReport
 }
 
 // MapReport describes a node's configuration, and what the node knows of the cluster map.
@@ -74,7 +72,7 @@ type ReplicaStatus struct {
 	Phase RecoveryPhase
 	// Copy is set on a serving leader, unless the cluster has one site.
 	Copy *CopyStatus
-	// SpaceLevel is set on a leader. It is SpaceSufficient in the report of an earlier build.
+	// SpaceLevel is set on a leader.
 	SpaceLevel SpaceLevel
 }
 

@@ -145,23 +145,15 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
 	o = msgp.AppendUint8(o, uint8(z.MinClusterVersion))
 	o = msgp.AppendUint8(o, uint8(z.MaxClusterVersion))
-	if z.OffSite == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.OffSite.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "OffSite")
-			return
-		}
+	o, err = z.OffSite.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "OffSite")
+		return
 	}
-	if z.Map == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Map.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Map")
-			return
-		}
+	o, err = z.Map.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Map")
+		return
 	}
 	return
 }
@@ -285,40 +277,18 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.OffSite = nil
-		} else {
-			if z.OffSite == nil {
-				z.OffSite = new(CopyReport)
-			}
-			bts, err = z.OffSite.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "OffSite")
-				return
-			}
+		bts, err = z.OffSite.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OffSite")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Map = nil
-		} else {
-			if z.Map == nil {
-				z.Map = new(MapReport)
-			}
-			bts, err = z.Map.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Map")
-				return
-			}
+		bts, err = z.Map.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Map")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -345,17 +315,7 @@ func (z *NodeReport) Msgsize() (s int) {
 	for za0002 := range z.Witnessed {
 		s += z.Witnessed[za0002].Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size
-	if z.OffSite == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.OffSite.Msgsize()
-	}
-	if z.Map == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Map.Msgsize()
-	}
+	s += msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size + z.OffSite.Msgsize() + z.Map.Msgsize()
 	return
 }
 

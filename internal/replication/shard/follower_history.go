@@ -29,7 +29,7 @@ func (r *replica) describeHistory() *followerHistory {
 	return r.joined.applied
 }
 
-// verifyFollowerHistory reports whether the replica still leads. An earlier release sends no history.
+// verifyFollowerHistory reports whether the replica still leads. Not every message has a history.
 func (r *replica) verifyFollowerHistory(sender *follower, history *followerHistory) bool {
 	if history == nil || *history == sender.verifiedHistory {
 		return true

@@ -159,7 +159,7 @@ type chunk struct {
 	IsMismatch bool
 	// IsUrgent means that the shard commits nothing until the requester has caught up.
 	IsUrgent bool
-	// DiskBytes and RowBytes are the sizes of the leader's record files and rows. They are 0 from an earlier build.
+	// DiskBytes and RowBytes are the sizes of the leader's record files and rows.
 	DiskBytes, RowBytes int64
 }
 

@@ -16,9 +16,7 @@ var ErrOutdatedConfiguration = errors.New("this node's configuration is outdated
 // CheckMapVersion returns ErrOutdatedConfiguration if cluster lacks knownMapVersion, or the version of one of reports.
 func CheckMapVersion(cluster *topology.Cluster, knownMapVersion uint32, reports Reports) error {
 	for _, report := range reports {
-		if report.Map != nil {
-			knownMapVersion = max(knownMapVersion, report.Map.KnownMapVersion)
-		}
+		knownMapVersion = max(knownMapVersion, report.Map.KnownMapVersion)
 	}
 	if knownMapVersion > cluster.GetMapVersion() {
 		return fmt.Errorf("the cluster has map_version=%d, but %w", knownMapVersion, ErrOutdatedConfiguration)
@@ -29,9 +27,6 @@ func CheckMapVersion(cluster *topology.Cluster, knownMapVersion uint32, reports 
 // checkNodesAreListed returns ErrOutdatedConfiguration if a responding node lists a node that cluster lacks.
 func checkNodesAreListed(cluster *topology.Cluster, reports Reports) error {
 	for _, node := range slices.Sorted(maps.Keys(reports)) {
-		if reports[node].Map == nil {
-			continue
-		}
 		for siteIndex, nodeCount := range reports[node].Map.NodeCounts {
 			if siteIndex >= len(cluster.Sites) || nodeCount > len(cluster.Sites[siteIndex].Nodes) {
 				return fmt.Errorf("node=%s lists more nodes, so %w", cluster.FormatNode(node), ErrOutdatedConfiguration)
@@ -44,10 +39,10 @@ func checkNodesAreListed(cluster *topology.Cluster, reports Reports) error {
 // listNodesWithoutDrain returns the other nodes whose configuration may not mark drained as drained.
 func (survey *survey) listNodesWithoutDrain(drained topology.NodeID) []topology.NodeID {
 	return slices.DeleteFunc(survey.cluster.ListNodes(), func(id topology.NodeID) bool {
-		if report := survey.reports[id]; report != nil && report.Map != nil {
+		if report := survey.reports[id]; report != nil {
 			return id == drained || slices.Contains(report.Map.DrainedNodes, drained)
 		}
-		// An unreachable node or an earlier build may lack it. Only one that can lead a shard of the site chooses its voters.
+		// An unreachable node may lack it. Only one that can lead a shard of the site chooses its voters.
 		return survey.cluster.GetNode(id).Drained || id == drained || id.GetSiteIndex() != drained.GetSiteIndex()
 	})
 }
@@ -57,9 +52,6 @@ func (survey *survey) listNodesWithoutDrain(drained topology.NodeID) []topology.
 func (survey *survey) isUnregistered(id topology.ShardID) (hasServingLeader bool) {
 	isServing := func(replica protocol.ReplicaStatus) bool { return replica.IsLeader() && replica.Problem == "" }
 	for _, report := range survey.reports {
-		if report.Map == nil {
-			continue
-		}
 		if report.Map.KnownMapVersion >= survey.cluster.GetShardMapVersion(id) {
 			return false
 		}

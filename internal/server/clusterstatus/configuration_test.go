@@ -19,9 +19,9 @@ func TestFinalizationIsRefusedIfAPeerKnowsOfMoreNodes(t *testing.T) {
 	} {
 		fake := &fakeUpgrader{cluster: apitest.NewCluster(3, "fra"), reports: Reports{}}
 		for _, id := range fake.cluster.ListNodes() {
-			fake.reports[id] = &protocol.NodeReport{ClusterVersion: 4, MaxClusterVersion: 5, Map: &protocol.MapReport{NodeCounts: []int{3}}}
+			fake.reports[id] = &protocol.NodeReport{ClusterVersion: 4, MaxClusterVersion: 5, Map: protocol.MapReport{NodeCounts: []int{3}}}
 		}
-		fake.reports[2].Map = &peerMap
+		fake.reports[2].Map = peerMap
 		if _, err := FinalizeUpgrade(fake); !errors.Is(err, ErrOutdatedConfiguration) || fake.raisedVersion != 0 {
 			t.Errorf("%s: err=%v raised_version=%d, expected ErrOutdatedConfiguration and 0", name, err, fake.raisedVersion)
 		}
@@ -31,7 +31,7 @@ func TestFinalizationIsRefusedIfAPeerKnowsOfMoreNodes(t *testing.T) {
 func TestStatusNamesTheNodesThatLackADrain(t *testing.T) {
 	cluster := apitest.NewCluster(4, "fra")
 	reports := makeHealthyReports(cluster)
-	reports[0].Map, reports[1].Map, reports[3].Map = &protocol.MapReport{DrainedNodes: []topology.NodeID{1}}, &protocol.MapReport{}, &protocol.MapReport{}
+	reports[0].Map, reports[1].Map, reports[3].Map = protocol.MapReport{DrainedNodes: []topology.NodeID{1}}, protocol.MapReport{}, protocol.MapReport{}
 	reports[2].Map = reports[0].Map
 	status := Summarize(cluster, &api.Cluster{Nodes: []api.Node{{Name: "fra-1", Drained: true}}}, reports)
 	if names := status.Nodes[0].DrainUnknownAt; !slices.Equal(names, []string{"fra-3"}) {
@@ -39,11 +39,15 @@ func TestStatusNamesTheNodesThatLackADrain(t *testing.T) {
 	}
 }
 
-// The report of an earlier build has no Map.
-func TestStatusNamesUnreachableAndOlderNodesThatMayLackADrain(t *testing.T) {
+func TestStatusNamesUnreachableAndOutdatedNodesThatMayLackADrain(t *testing.T) {
 	cluster := apitest.NewCluster(5, "fra", "iad")
 	reports := makeHealthyReports(cluster)
-	reports[0].Map, cluster.GetNode(4).Drained = &protocol.MapReport{DrainedNodes: []topology.NodeID{1}}, true
+	cluster.GetNode(4).Drained = true
+	for id, report := range reports {
+		if id != 2 {
+			report.Map.DrainedNodes = []topology.NodeID{1}
+		}
+	}
 	for _, id := range []topology.NodeID{3, 4, topology.MakeNodeID(1, 0)} {
 		delete(reports, id)
 	}
@@ -55,12 +59,11 @@ func TestStatusNamesUnreachableAndOlderNodesThatMayLackADrain(t *testing.T) {
 
 func TestShardIsUnregisteredOnlyIfAServingLeaderLacksItsVersion(t *testing.T) {
 	for name, test := range map[string]struct {
-		firstMap, secondMap *protocol.MapReport
+		firstMap, secondMap protocol.MapReport
 		expected            bool
 	}{
-		"uncommitted":   {&protocol.MapReport{}, &protocol.MapReport{}, true},
-		"committed":     {&protocol.MapReport{}, &protocol.MapReport{KnownMapVersion: 1}, false},
-		"earlier build": {nil, nil, false},
+		"uncommitted":   {protocol.MapReport{}, protocol.MapReport{}, true},
+		"committed":     {protocol.MapReport{}, protocol.MapReport{KnownMapVersion: 1}, false},
 	} {
 		cluster := apitest.NewCluster(3, "fra")
 		reports := makeHealthyReports(cluster)

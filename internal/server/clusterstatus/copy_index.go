@@ -16,8 +16,6 @@ const (
 // copyIndex holds what the holders and the recorders report themselves. A leader's view can be a minute old.
 type copyIndex struct {
 	copies, records map[topology.ShardID][]nodeSession
-	// unknownSites have a node of an earlier build, which reports neither.
-	unknownSites []int
 	// holderSites caches offsite.ListHolderSites by the index of a shard's site.
 	holderSites map[int][]int
 }
@@ -31,12 +29,6 @@ type nodeSession struct {
 func indexCopies(reports Reports) copyIndex {
 	index := copyIndex{copies: map[topology.ShardID][]nodeSession{}, records: map[topology.ShardID][]nodeSession{}, holderSites: map[int][]int{}}
 	for node, report := range reports {
-		if report.OffSite == nil {
-			if !slices.Contains(index.unknownSites, node.GetSiteIndex()) {
-				index.unknownSites = append(index.unknownSites, node.GetSiteIndex())
-			}
-			continue
-		}
 		for _, stored := range report.OffSite.Copies {
 			index.copies[stored.ID.Shard] = append(index.copies[stored.ID.Shard], nodeSession{node, stored.Session})
 		}
@@ -61,12 +53,6 @@ func (survey *survey) findCopyProblem(id topology.ShardID, reported *protocol.Co
 		described := survey.cluster.GetNode(node)
 		return described != nil && !described.Drained
 	}
-	if reported.HasHolder && slices.Contains(survey.copies.unknownSites, reported.Holder.GetSiteIndex()) {
-		if isUndrained(reported.Holder) && !reported.IsIncomplete {
-			return ""
-		}
-		return missingCopyProblem
-	}
 	lastSession := reported.RecordedSession
 	for _, record := range survey.copies.records[id] {
 		if record.session.Compare(lastSession) > 0 {
@@ -77,10 +63,8 @@ func (survey *survey) findCopyProblem(id topology.ShardID, reported *protocol.Co
 		return isUndrained(stored.node) && stored.session != protocol.CopySession{} && stored.session.Compare(lastSession) >= 0
 	}
 	holders := slices.DeleteFunc(slices.Clone(survey.copies.copies[id]), func(stored nodeSession) bool { return !isCurrent(stored) })
-	if !slices.Contains(survey.copies.unknownSites, id.GetSiteIndex()) { // A leader of an earlier build would never select another holder.
-		holderSites := survey.listHolderSites(id.GetSiteIndex())
-		holders = slices.DeleteFunc(holders, func(holder nodeSession) bool { return !slices.Contains(holderSites, holder.node.GetSiteIndex()) })
-	}
+	holderSites := survey.listHolderSites(id.GetSiteIndex())
+	holders = slices.DeleteFunc(holders, func(holder nodeSession) bool { return !slices.Contains(holderSites, holder.node.GetSiteIndex()) })
 	switch {
 	case len(holders) == 0:
 		return missingCopyProblem

@@ -80,6 +80,9 @@ func TestCopyWithinItsLagLimitIsNoFinding(t *testing.T) {
 	cluster := apitest.NewCluster(3, "fra", "iad")
 	reports := makeHealthyReports(cluster)
 	reports[0].Replicas[0].Copy = &protocol.CopyStatus{HasHolder: true, Holder: topology.MakeNodeID(1, 2), Lag: maxCopyLag, LagBytes: 7}
+	session := protocol.CopySession{Term: 2}
+	reports[topology.MakeNodeID(1, 2)].OffSite.Copies = []protocol.StoredCopy{{Session: session}}
+	reports[topology.MakeNodeID(1, 1)].OffSite.Records = []protocol.HolderRecord{{Session: session}}
 	status, expected := summarizeReports(cluster, reports), api.CopyStatus{Holder: "iad-2", LagMillis: maxCopyLag.Milliseconds(), LagBytes: 7}
 	if actual := status.Shards[0].Copy; len(status.Findings) != 0 || actual == nil || *actual != expected {
 		t.Errorf("copy=%+v findings=%+v: expected copy=%+v and no finding", actual, status.Findings, expected)

@@ -59,7 +59,7 @@ type ShardResult struct {
 
 func (c *Coordinator) describeShard(shard topology.ShardID, report *protocol.RecoveryReport) ShardResult {
 	result := ShardResult{Shard: c.Cluster.FormatShard(shard), Incarnation: c.Cluster.GetRecoveryNumber(shard), NeedsSettlement: report.Phase != protocol.PhaseActive}
-	if report.StartedAtMillis != 0 { // Otherwise a leader of an earlier release has ignored the protocol.KnownUntilLimit.
+	if report.StartedAtMillis != 0 { // Otherwise an earlier release has begun the incarnation, and ignored the protocol.KnownUntilLimit.
 		result.KnownUntil = convertKnownUntil(report.KnownUntilMillis)
 	}
 	return result

@@ -207,7 +207,7 @@ func (backend *Backend) GetNodeID() topology.NodeID { return backend.Node }
 func (backend *Backend) SurveyNodes() map[topology.NodeID]*protocol.NodeReport {
 	reports := map[topology.NodeID]*protocol.NodeReport{}
 	for _, id := range backend.Cluster.ListNodes() {
-		reports[id] = &protocol.NodeReport{Version: "test", IsReady: true, Map: &protocol.MapReport{KnownMapVersion: backend.ServingMapVersion.Load()}}
+		reports[id] = &protocol.NodeReport{Version: "test", IsReady: true, Map: protocol.MapReport{KnownMapVersion: backend.ServingMapVersion.Load()}}
 	}
 	reports[backend.Node].Replicas = backend.GetStatus().Replicas
 	return reports
