@@ -542,6 +542,7 @@ Most are fixed. [Known issues](../docs/known-issues.md) lists those that are ope
 - [The balancers refused callers when a machine with several nodes died](bug-balancers-and-a-dead-machine.md)
 - [The balancers held a sale for 60 s at a silent node](bug-balancers-wait-for-silent-node.md)
 - [One burst made HAProxy mark every node down (partly open)](bug-haproxy-burst.md)
+- [HAProxy's send buffer stalled large lists](bug-haproxy-send-buffer.md)
 - [HAProxy does not repeat a batch of over 125,000 bytes (open)](bug-haproxy-large-batches.md)
 - [Behind nginx, an HTTP/1.0 release returned every unit](bug-nginx-drops-http10-body.md)
 - [nginx refused every caller while all nodes ran](bug-nginx-marks-nodes-down.md)
