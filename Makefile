@@ -57,7 +57,7 @@ test-runbook: build
 
 # Upgrades the previous release with a full stop, and this build to a synthetic next release without one. Needs Linux.
 test-upgrade:
-	go test -tags upgrade -count 1 -parallel 2 -timeout 30m ./tests/upgradetest
+	go test -tags upgrade -count 1 -timeout 30m ./tests/upgradetest
 
 # Needs spin and a C compiler.
 model:

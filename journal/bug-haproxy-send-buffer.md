@@ -17,7 +17,7 @@
 | **32 KiB** | **8,960** | 0 |
 | 32 KiB | 1,460 | 0 |
 
-These counts do not separate the options. In five smaller runs of the chosen one, with 16 such readers each, two runs had a cut, and in four runs without the limit none had.
+These counts do not separate the options. In six smaller runs of the chosen one, with 16 such readers each, two runs had a cut, and in four runs without the limit none had.
 So the earlier fix made such cuts rare and did not end them. The segment limit was kept because it changes nothing outside loopback.
 
 **Test.** `TestHAProxySendBufferHoldsSeveralSegments`.

@@ -68,7 +68,6 @@ func waitForManifest(t *testing.T, directory string) (manifest devcluster.Manife
 }
 
 func TestFullStop(t *testing.T) {
-	t.Parallel()
 	releasedBinary, binary := buildPreviousRelease(t), sourceOverlay{t: t}.buildBinary()
 	t.Run("with kills", func(t *testing.T) { upgradeLoadedDirectories(t, releasedBinary, binary) })
 	t.Run("begun as a rolling restart", func(t *testing.T) { upgradeNodeByNode(t, releasedBinary, binary) })

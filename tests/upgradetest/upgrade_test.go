@@ -39,7 +39,6 @@ func hasLogged(t *testing.T, directory, fragment string) bool {
 }
 
 func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
-	t.Parallel()
 	directory := executeScenario(t, scenario.RollingUpgrade, buildScenarioOptions(t, nextVersion))
 	if !hasLogged(t, directory, newRowLogLine) {
 		t.Error("no node has loaded the gated row, so the finalization did not enable it")
@@ -47,7 +46,6 @@ func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
 }
 
 func TestRollingUpgradeFailsWithoutTheGate(t *testing.T) {
-	t.Parallel()
 	directory, options := t.TempDir(), buildScenarioOptions(t, 0)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

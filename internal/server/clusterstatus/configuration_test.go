@@ -62,8 +62,8 @@ func TestShardIsUnregisteredOnlyIfAServingLeaderLacksItsVersion(t *testing.T) {
 		firstMap, secondMap protocol.MapReport
 		expected            bool
 	}{
-		"uncommitted":   {protocol.MapReport{}, protocol.MapReport{}, true},
-		"committed":     {protocol.MapReport{}, protocol.MapReport{KnownMapVersion: 1}, false},
+		"uncommitted": {protocol.MapReport{}, protocol.MapReport{}, true},
+		"committed":   {protocol.MapReport{}, protocol.MapReport{KnownMapVersion: 1}, false},
 	} {
 		cluster := apitest.NewCluster(3, "fra")
 		reports := makeHealthyReports(cluster)
