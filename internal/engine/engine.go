@@ -234,7 +234,6 @@ func (engine *Engine) Advance(now Time) error {
 		hasWork = engine.hasNewLeader || len(engine.localEnvelopes) > 0 || len(engine.router.readyCalls) > 0
 	}
 	engine.router.reportPartialGroups()
-	engine.replicas.FlushPacedWrites()
 	engine.copies.Advance(now.Monotonic)
 	engine.packets.flush(engine.sendVersionedPacket)
 	return engine.versionGate.err

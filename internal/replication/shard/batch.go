@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -74,8 +75,9 @@ type batch struct {
 	data []byte
 	// slots is a hash table with linear probing, of the last put of each key. Its length is a power of two. A grant
 	// probes every uncommitted batch twice, for which a map took 7% of a busy event loop.
-	slots    []recordSlot
-	keyCount int
+	slots      []recordSlot
+	keyCount   int
+	proposedAt time.Duration
 }
 
 // recordSlot is empty if position is 0.

@@ -178,7 +178,6 @@ func (n *benchmarkNode) runLoop() {
 			n.site.b.Error(err)
 			return
 		}
-		n.manager.FlushPacedWrites()
 		timer.Reset(min(nextArrival, n.manager.GetNextDeadline()) - time.Since(n.site.start))
 	}
 }

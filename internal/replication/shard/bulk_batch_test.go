@@ -10,7 +10,6 @@ func TestOnlyLargeBatchFollowsBulkBatch(t *testing.T) {
 	s.waitForCommit(time.Second, 0)
 	manager := s.findLeader(0).manager
 	leadership := manager.findReplica(0).leadership
-	manager.log.pacer.nextFlush = 0
 	for _, test := range []struct {
 		inflightBytes, openBytes int
 		expected                 bool

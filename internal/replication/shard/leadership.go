@@ -37,8 +37,6 @@ type Leadership struct {
 	committedCount uint64
 	lookup         kindLookup
 
-	// isPaced is set while a batch waits for the next paced flush.
-	isPaced   bool
 	isCopying bool
 
 	urgentReport urgentReport
@@ -111,17 +109,11 @@ func (l *Leadership) GetRecord(key string) (value []byte, found bool, err error)
 	return value, found, err
 }
 
-// CanPropose reports whether Propose may be called. It is false while the pipeline is full, batches are
-// being paced, the disk is behind, or the leader or the membership is changing. It can become true only
-// after ReplicaManager.Advance or when the open batch grows.
-func (l *Leadership) CanPropose(now time.Duration) bool {
-	if l.isBlocked() || len(l.inflight) >= maxInflightBatches || l.isWaitingForBulkCommit() || l.replica.manager.log.isBacklogged() ||
-		!l.replica.manager.hasSpaceForEntries(len(l.open.data)) {
-		return false
-	}
-	log := &l.replica.manager.log
-	l.isPaced = log.isPaced(len(l.open.data)) && !log.isPacedFlushDue(now)
-	return !l.isPaced
+// CanPropose reports whether Propose may be called. It is false while the pipeline is full, the disk is behind, or the
+// leader or the membership is changing. It can become true only after ReplicaManager.Advance or when the open batch grows.
+func (l *Leadership) CanPropose(time.Duration) bool {
+	return !l.isBlocked() && len(l.inflight) < maxInflightBatches && !l.isWaitingForBulkCommit() && !l.replica.manager.log.isBacklogged() &&
+		l.replica.manager.hasSpaceForEntries(len(l.open.data))
 }
 
 func (l *Leadership) isWaitingForBulkCommit() bool {
@@ -152,6 +144,7 @@ func (l *Leadership) Propose() {
 		r.manager.setError(r.manager.wrapShardError(r.shard, fmt.Errorf("propose a batch in term=%d: %w", l.term, err)))
 		return
 	}
+	l.open.proposedAt = r.manager.now
 	l.inflight = append(l.inflight, l.open)
 	if spareCount := len(l.spareBatches); spareCount > 0 {
 		l.open, l.spareBatches = l.spareBatches[spareCount-1], l.spareBatches[:spareCount-1]
@@ -166,6 +159,8 @@ func (l *Leadership) commitBatch() {
 	l.inflight = slices.Delete(l.inflight, 0, 1)
 	l.committedCount++
 	l.lookup = kindLookup{} // The batch may have appended a chunk of records.
+	m := l.replica.manager
+	m.pacer.recordCommit(m.now, m.now-oldest.proposedAt, len(oldest.data))
 	if cap(oldest.data) <= maxReusedBufferBytes {
 		oldest.reset()
 		l.spareBatches = append(l.spareBatches, oldest)

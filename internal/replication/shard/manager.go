@@ -35,6 +35,7 @@ type ReplicaManager struct {
 	config        Config
 	identity      string
 	log           sharedLog
+	pacer         pacer
 	outbox        outbox
 	witness       witness
 	marks         diskMarks
@@ -202,7 +203,7 @@ func (m *ReplicaManager) Advance(now time.Duration) error {
 		r.runTimers(isTick)
 		r.releaseDurableOutputs() // A campaign begins with the replica's own pre-vote.
 	}
-	m.flushUnpacedWrites() // The fsync overlaps with the apply.
+	m.flushLog() // The fsync overlaps with the apply.
 	for _, r := range m.replicas {
 		r.applyCommittedEntries()
 		r.storeCommittedPosition()
@@ -217,7 +218,7 @@ func (m *ReplicaManager) Advance(now time.Duration) error {
 	m.advanceSpaceBudget(isTick)
 	m.advanceCheckpoints()
 	m.advanceCompaction(isTick)
-	m.flushUnpacedWrites()
+	m.flushLog()
 	if m.err == nil {
 		m.outbox.flush(isTick)
 	}
@@ -231,10 +232,9 @@ func (m *ReplicaManager) advanceClock(now time.Duration) {
 	}
 }
 
-// GetNextDeadline returns the time by which Advance must be called, or at which a CanPropose call
-// that was refused by pacing may succeed.
+// GetNextDeadline returns the time by which Advance must be called.
 func (m *ReplicaManager) GetNextDeadline() time.Duration {
-	if m.err != nil || m.outbox.hasUrgentMessages || (m.log.hasUnflushedRecords() && !m.log.isPaced(0)) {
+	if m.err != nil || m.outbox.hasUrgentMessages || m.log.hasUnflushedRecords() {
 		return m.now
 	}
 	deadline := min(m.nextTick, m.compactor.nextStepAt)
@@ -249,12 +249,7 @@ func (m *ReplicaManager) GetNextDeadline() time.Duration {
 			deadline = min(deadline, r.download.nextRequestAt)
 		}
 	}
-	deadline = m.now + max(0, deadline-m.clock)
-	isWaiting := m.log.hasUnflushedRecords() || slices.ContainsFunc(m.leaderships, func(l *Leadership) bool { return l.isPaced })
-	if isWaiting && m.log.pacer.nextFlush > m.now { // Otherwise the flush in progress ends the wait.
-		deadline = min(deadline, m.log.pacer.nextFlush)
-	}
-	return deadline
+	return m.now + max(0, deadline-m.clock)
 }
 
 // GetLeaderships returns the shards that this node leads with all earlier entries applied, ordered by

@@ -19,13 +19,11 @@ const (
 
 // sharedLog is the node's WAL. Offsets count the record bytes appended since the ReplicaManager was created.
 type sharedLog struct {
-	wal                  *wal.WAL
-	appendedOffset       int
-	flushedOffset        int
-	durableOffset        int
-	buffer               []byte
-	largestUnflushedSize int
-	pacer                pacer
+	wal            *wal.WAL
+	appendedOffset int
+	flushedOffset  int
+	durableOffset  int
+	buffer         []byte
 	// progressTime is the ReplicaManager.clock value since which the oldest incomplete flush has been the next to complete.
 	progressTime  time.Duration
 	hasProgressed bool
@@ -53,30 +51,6 @@ func (m *ReplicaManager) isDiskStalled() bool {
 	return m.log.durableOffset < m.log.flushedOffset && m.clock-max(m.log.progressTime, m.log.syncTime) >= stallTimeout
 }
 
-// isPaced reports whether a batch of byteCount bytes, and each record that is waiting, is too small to skip the pacer.
-func (l *sharedLog) isPaced(byteCount int) bool {
-	return l.pacer.nextFlush != 0 && max(l.largestUnflushedSize, byteCount) < unpacedBytes
-}
-
-// isPacedFlushDue waits at most a tick for the flush in progress. A leader notices a slow disk only by its proposals.
-func (l *sharedLog) isPacedFlushDue(now time.Duration) bool {
-	return now >= l.pacer.nextFlush && (l.durableOffset == l.flushedOffset || now >= l.pacer.nextFlush+tickInterval)
-}
-
-// FlushPacedWrites starts the flush that Advance leaves on a busy node, if it is due. Call it after each Advance that
-// follows the leaders' proposals, so that those share an fsync with the followers' writes.
-func (m *ReplicaManager) FlushPacedWrites() {
-	if m.log.isPacedFlushDue(m.now) {
-		m.flushLog()
-	}
-}
-
-func (m *ReplicaManager) flushUnpacedWrites() {
-	if !m.log.isPaced(0) {
-		m.flushLog()
-	}
-}
-
 // flushLog starts one fsync for the records of all replicas.
 func (m *ReplicaManager) flushLog() {
 	if m.err != nil || !m.log.hasUnflushedRecords() {
@@ -86,8 +60,7 @@ func (m *ReplicaManager) flushLog() {
 		m.log.progressTime = m.clock
 	}
 	offset := m.log.appendedOffset
-	m.log.flushedOffset, m.log.largestUnflushedSize = offset, 0
-	m.log.pacer.recordStart(m.now)
+	m.log.flushedOffset = offset
 	m.log.wal.Flush(func(err error) {
 		if err != nil {
 			m.setError(fmt.Errorf("flush the WAL: %w", err))
@@ -107,7 +80,6 @@ func (m *ReplicaManager) measureFlush() {
 		recent := m.log.recentFlushDurations[:]
 		copy(recent, recent[1:])
 		m.log.flushDuration, recent[len(recent)-1] = duration, duration
-		m.log.pacer.recordLatency(duration)
 		m.log.progressTime, m.log.hasProgressed = m.clock, false
 	}
 }
@@ -124,7 +96,6 @@ func (l *sharedLog) appendRecord(record *logRecord) int {
 	l.buffer = encodeForDisk(l.buffer[:0], record)
 	l.wal.Append(l.buffer)
 	l.appendedOffset += len(l.buffer)
-	l.largestUnflushedSize = max(l.largestUnflushedSize, len(l.buffer))
 	if cap(l.buffer) > maxReusedBufferBytes {
 		l.buffer = nil
 	}

@@ -339,7 +339,6 @@ func (n *testNode) runOnLoop(manager *ReplicaManager, handleEvent func()) {
 	if err == nil {
 		n.writers = s.model.runWriters(manager, n.writers, s.now)
 		err = manager.Advance(s.now)
-		manager.FlushPacedWrites()
 	}
 	if err != nil {
 		if n.recordFailure(err); n.isKilledOnFailure {

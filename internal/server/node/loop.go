@@ -84,11 +84,20 @@ func (node *Node) runEngine(ctx context.Context) error {
 	defer context.AfterFunc(ctx, node.requestIteration)()
 	node.iterationErr = nil
 	for ctx.Err() == nil && node.iterationErr == nil {
+		time.Sleep(node.getPacingDelay())
 		if node.runIteration() && node.inbox.release() {
 			<-node.inbox.handOff
 		}
 	}
 	return node.iterationErr
+}
+
+// getPacingDelay returns how long the owner of the loop must wait before the next iteration.
+func (node *Node) getPacingDelay() time.Duration {
+	if node.iterationInterval == 0 {
+		return 0
+	}
+	return node.iterationInterval - node.clock.getReadingAge()
 }
 
 func (node *Node) requestIteration() {
@@ -99,7 +108,7 @@ func (node *Node) requestIteration() {
 // false if the loop has ended.
 func (node *Node) addAndRun(enqueue func(*events)) bool {
 	isAdded, isOwner := node.inbox.add(enqueue)
-	if isOwner && (!node.runIteration() || !node.inbox.release()) {
+	if isOwner && (node.getPacingDelay() > 0 || !node.runIteration() || !node.inbox.release()) {
 		node.inbox.passOwnership()
 	}
 	return isAdded
@@ -124,6 +133,7 @@ func (node *Node) runIteration() bool {
 	if node.iterationErr = node.engine.Advance(now); node.iterationErr != nil {
 		return false
 	}
+	node.iterationInterval = node.engine.GetReplicaManager().FinishIteration()
 	node.admissionLimit.Store(int64(min(maxPendingRequests, node.engine.GetAdmissionLimit())))
 	node.streamLimit.Store(int64(node.engine.GetStreamLimit()))
 	node.stallNotices.sendNotices(now.Monotonic, node.engine.GetReplicaManager().ListStalledFollowers())

@@ -81,7 +81,9 @@ type Node struct {
 	sendBuffer      []byte
 	iterationEvents events
 	iterationErr    error
-	timer           loopTimer
+	// iterationInterval is the least time from the start of the last iteration to that of the next.
+	iterationInterval time.Duration
+	timer             loopTimer
 }
 
 // Open locks and replays the data directory. The caller must then call Run.
