@@ -3,8 +3,15 @@ package node
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 const (
@@ -18,19 +25,40 @@ const (
 	ticksPerSecond = 100
 )
 
-// readCPUSeconds parses only the first line of /proc/stat, which has the totals of all cores.
+// listAllowedCores returns the cores that taskset or a cpuset leaves to the process, or none without /proc.
+var listAllowedCores = sync.OnceValue(func() []uint64 {
+	process, _ := procfs.Self() // A failure shows in NewStatus.
+	status, _ := process.NewStatus()
+	return status.CpusAllowedList
+})
+
 func readCPUSeconds() (busySeconds, idleSeconds float64, err error) {
 	file, err := os.Open("/proc/stat")
 	if err != nil {
 		return 0, 0, err
 	}
 	defer file.Close()
-	var user, nice, system, idle, ioWait, irq, softIRQ, steal float64
-	_, err = fmt.Fscanf(bufio.NewReader(file), "cpu %f %f %f %f %f %f %f %f", &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ, &steal)
-	return (user + system + irq + softIRQ + steal) / ticksPerSecond, (idle + ioWait + nice) / ticksPerSecond, err
+	return sumCPUSeconds(file, listAllowedCores())
 }
 
-// reportMachineLoad tells the replicas and the transport whether the machine has CPU to spare, until the node stops.
+// sumCPUSeconds parses only the first lines of /proc/stat, which have the times of all cores and then of each.
+func sumCPUSeconds(stat io.Reader, cores []uint64) (busySeconds, idleSeconds float64, err error) {
+	lines := bufio.NewScanner(stat)
+	for lines.Scan() && strings.HasPrefix(lines.Text(), "cpu") {
+		name, times, _ := strings.Cut(lines.Text(), " ")
+		if core, err := strconv.ParseUint(name[len("cpu"):], 10, 64); err != nil || !slices.Contains(cores, core) {
+			continue
+		}
+		var user, nice, system, idle, ioWait, irq, softIRQ, steal float64
+		if _, err := fmt.Sscan(times, &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ, &steal); err != nil {
+			return 0, 0, err
+		}
+		busySeconds, idleSeconds = busySeconds+user+system+irq+softIRQ+steal, idleSeconds+idle+ioWait+nice
+	}
+	return busySeconds / ticksPerSecond, idleSeconds / ticksPerSecond, lines.Err()
+}
+
+// reportMachineLoad tells the replicas and the transport whether the process's cores have time to spare, until the node stops.
 func (node *Node) reportMachineLoad() {
 	ticker := time.NewTicker(loadSampleInterval)
 	defer ticker.Stop()
@@ -41,7 +69,7 @@ func (node *Node) reportMachineLoad() {
 			return
 		}
 		busySeconds, idleSeconds := busy-previousBusy, idle-previousIdle
-		isIdle := busySeconds < maxIdleUtilization*(busySeconds+idleSeconds) || idleSeconds >= minIdleCores*loadSampleInterval.Seconds()
+		isIdle := busySeconds <= maxIdleUtilization*(busySeconds+idleSeconds) || idleSeconds >= minIdleCores*loadSampleInterval.Seconds()
 		previousBusy, previousIdle = busy, idle
 		node.transport.SetMachineIdle(isIdle)
 		node.runOnLoop(func() { node.engine.GetReplicaManager().SetMachineIdle(isIdle) })

@@ -2,6 +2,7 @@ package node
 
 import (
 	"io"
+	"strings"
 	"testing"
 	"time"
 )
@@ -35,5 +36,12 @@ func TestMachineLoadReachesThePacer(t *testing.T) {
 	case <-finished:
 	case <-time.After(time.Minute):
 		t.Fatal("the node does not sample the machine's load")
+	}
+}
+
+func TestLoadCountsOnlyTheAllowedCores(t *testing.T) {
+	const stat = "cpu  900 0 90 9000 0 0 0 0 0 0\ncpu0 100 0 10 8000 0 0 0 0 0 0\ncpu1 300 0 30 400 0 0 0 0 0 0\ncpu10 500 0 50 600 0 0 0 20 0 0\nintr 1 2\n"
+	if busySeconds, idleSeconds, err := sumCPUSeconds(strings.NewReader(stat), []uint64{1, 10}); busySeconds != 9 || idleSeconds != 10 || err != nil {
+		t.Errorf("busySeconds=%v, idleSeconds=%v and err=%v, expected 9 and 10", busySeconds, idleSeconds, err)
 	}
 }
