@@ -8,20 +8,17 @@ import (
 	"github.com/escrowd/escrowd/internal/replication/raftnode"
 )
 
-// startUnpacedSite also returns the leader of shard 0.
-func startUnpacedSite(t *testing.T, writeInterval time.Duration) (*testSite, *replica) {
+// startWritingSite also returns the leader of shard 0.
+func startWritingSite(t *testing.T, writeInterval time.Duration) (*testSite, *replica) {
 	s := startTestSite(t, 3, 0)
 	s.writeInterval = writeInterval
-	for _, node := range s.nodes {
-		node.manager.SetMachineIdle(true)
-	}
 	s.runFor(4 * tickInterval)
 	return s, s.findLeader(0).manager.findReplica(0)
 }
 
 func TestOnlyABusyShardMergesItsThirdCopies(t *testing.T) {
 	for writeInterval, expectsMerging := range map[time.Duration]bool{2 * time.Millisecond: true, 5 * thirdCopyInterval: false} {
-		s, leader := startUnpacedSite(t, writeInterval)
+		s, leader := startWritingSite(t, writeInterval)
 		appendCount, firstIndex := 0, leader.raft.GetLast().Index
 		s.isDropped = func(_, _ topology.NodeID, sent *envelope) bool {
 			if sent.Shard == 0 && sent.Raft != nil && sent.Raft.Type == raftnode.Append && len(sent.Raft.Entries) > 0 {
@@ -38,7 +35,7 @@ func TestOnlyABusyShardMergesItsThirdCopies(t *testing.T) {
 }
 
 func TestPausedPrimaryDelaysCommitsByOneInterval(t *testing.T) {
-	s, leader := startUnpacedSite(t, time.Millisecond)
+	s, leader := startWritingSite(t, time.Millisecond)
 	for range 4 {
 		s.runFor(tickInterval + s.drawDelay(tickInterval))
 		primary, lastIndex := s.nodes[leader.supervisor.primary.GetNode()], leader.raft.GetLast().Index
@@ -53,7 +50,7 @@ func TestPausedPrimaryDelaysCommitsByOneInterval(t *testing.T) {
 
 // No later batch or heartbeat is needed to carry it.
 func TestDeferredAppendLeavesWhenItIsDue(t *testing.T) {
-	s, leader := startUnpacedSite(t, time.Millisecond)
+	s, leader := startWritingSite(t, time.Millisecond)
 	for range 4 {
 		var deferred *deferredAppend
 		s.waitUntil(time.Second, "an append is deferred", func() bool {
