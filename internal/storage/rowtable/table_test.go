@@ -156,8 +156,8 @@ func TestRepeatedReplacementAllocatesNothing(t *testing.T) {
 
 func TestBackgroundBatchesKeepTheOrderOfWrites(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
-		modeled, keyCount := modeledTable{New(rankByLength), map[string]string{}}, rapid.SampledFrom([]int{1, 50, maxQueuedKeys, maxQueuedKeys + 50}).Draw(t, "keyCount")
-		writeCount := maxQueuedKeys*rapid.IntRange(1, 4).Draw(t, "batchCount") + rapid.IntRange(-1, 2).Draw(t, "extraWriteCount")
+		modeled, keyCount := modeledTable{New(rankByLength), map[string]string{}}, rapid.SampledFrom([]int{1, 50, maxQueuedWrites, maxQueuedWrites + 50}).Draw(t, "keyCount")
+		writeCount := maxQueuedWrites*rapid.IntRange(1, 4).Draw(t, "batchCount") + rapid.IntRange(-1, 2).Draw(t, "extraWriteCount")
 		for index := range writeCount {
 			if key, value := strconv.Itoa(index%keyCount), strconv.Itoa(index%997); index%7 == 0 {
 				modeled.table.Delete(key)
@@ -174,15 +174,15 @@ func TestBackgroundBatchesKeepTheOrderOfWrites(t *testing.T) {
 	})
 }
 
-func TestPointReadsAndRepeatedWritesLeaveTheTreeUnchanged(t *testing.T) {
+func TestPointReadsLeaveTheWritesQueued(t *testing.T) {
 	table := New(rankByLength)
 	table.Put([]byte("s1"), []byte("x"))
 	table.CountRows()
-	for index := range 4 * maxQueuedKeys {
+	for index := range maxQueuedWrites - 1 {
 		expected := strconv.Itoa(index % 1000)
 		table.Put([]byte("p1"), []byte(expected))
-		if value, _ := table.Get("p1"); value != expected || table.GetIndexOfPrefix(1, 's').CountEntries() != 1 || table.GetMaxSize().RowCount != 2 {
-			t.Fatalf("index=%d: value=%q and maxSize=%v, expected %q, 2 rows and 1 applied index entry", index, value, table.GetMaxSize(), expected)
+		if value, _ := table.Get("p1"); value != expected || table.GetIndexOfPrefix(1, 's').CountEntries() != 1 || table.GetMaxSize().RowCount != index+2 {
+			t.Fatalf("index=%d: value=%q and maxSize=%v, expected %q, every write queued and 1 applied index entry", index, value, table.GetMaxSize(), expected)
 		}
 	}
 	if entryCount := table.GetIndexOfPrefix(1, 'p').CountEntries(); entryCount != 2 {

@@ -2,13 +2,14 @@ package rowtable
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"sync"
 )
 
 const (
-	// maxQueuedKeys take about 1 ms to apply. A read waits for at most twice as many.
-	maxQueuedKeys  = 4096
-	maxQueuedBytes = 1 << 20
+	// maxQueuedWrites take about 2 ms to apply. A read waits for at most twice as many.
+	maxQueuedWrites = 8192
+	maxQueuedBytes  = 1 << 20
 	// slotsPerKey keeps most probes for an absent key to one slot.
 	slotsPerKey = 4
 )
@@ -16,7 +17,7 @@ const (
 // keyHashSeed is random, so that callers cannot choose colliding keys. No result depends on it.
 var keyHashSeed = maphash.MakeSeed()
 
-// writeQueue keeps the last write of each key, and applies those to a tree off the event loop, in batches. No result depends
+// writeQueue applies writes to a tree off the event loop, in batches, and only the last of each key in a batch. No result depends
 // on their timing.
 type writeQueue struct {
 	tree *rowTree
@@ -31,20 +32,21 @@ type writeBatch struct {
 	// data holds the key and the value of each of writes.
 	data   []byte
 	writes []queuedWrite
-	// slots is a hash table with linear probing, of indexes of writes plus 1. Its length is 0 or a power of two.
+	// slots is a hash table with linear probing, of the index plus 1 of each key's last write among the first hashedCount.
+	// It is filled only for a read or by applyWrites, so a follower's event loop only appends. Its length is 0 or a power of two.
 	slots        []uint16
+	hashedCount  int
 	hasPartition [partitionCount]bool
 }
 
 type queuedWrite struct {
-	hash                                      uint32
-	offset, keySize, valueSize, valueCapacity uint32
-	isDeletion                                bool
+	hash, offset, keySize, valueSize uint32
+	isDeletion, isReplaced           bool
 }
 
 func (queue *writeQueue) addWrite(key string, value []byte, isDeletion bool) {
 	open := &queue.open
-	if open.addWrite(key, value, isDeletion); len(open.writes) < maxQueuedKeys && len(open.data) < maxQueuedBytes {
+	if open.addWrite(key, value, isDeletion); len(open.writes) < maxQueuedWrites && len(open.data) < maxQueuedBytes {
 		return
 	}
 	queue.finishStartedBatch()
@@ -71,6 +73,7 @@ func (queue *writeQueue) finishStartedBatch() {
 }
 
 func (queue *writeQueue) getValue(key string) (value []byte, found bool) {
+	queue.open.hashWrites()
 	if _, write := queue.open.findWrite(hashKey(key), key); write != nil {
 		return queue.open.getValue(write), !write.isDeletion
 	}
@@ -123,45 +126,39 @@ func (batch *writeBatch) findWrite(hash uint32, key string) (*uint16, *queuedWri
 }
 
 func (batch *writeBatch) addWrite(key string, value []byte, isDeletion bool) {
-	if slotsPerKey*len(batch.writes) >= len(batch.slots) {
-		batch.doubleSlots()
-	}
-	hash := hashKey(key)
-	slot, write := batch.findWrite(hash, key)
-	isNew := write == nil
-	if isNew {
-		batch.writes, batch.hasPartition[getPartitionIndex(key)] = append(batch.writes, queuedWrite{hash: hash, keySize: uint32(len(key))}), true
-		*slot, write = uint16(len(batch.writes)), &batch.writes[len(batch.writes)-1]
-	}
-	if write.valueSize, write.isDeletion = uint32(len(value)), isDeletion; isNew || write.valueSize > write.valueCapacity {
-		write.offset, write.valueCapacity = uint32(len(batch.data)), write.valueSize
-		batch.data = append(append(batch.data, key...), value...)
-	} else {
-		copy(batch.getValue(write), value)
-	}
+	batch.writes = append(batch.writes, queuedWrite{offset: uint32(len(batch.data)), keySize: uint32(len(key)), valueSize: uint32(len(value)), isDeletion: isDeletion})
+	batch.data, batch.hasPartition[getPartitionIndex(key)] = append(append(batch.data, key...), value...), true
 }
 
-func (batch *writeBatch) doubleSlots() {
-	batch.slots = append(batch.slots[:0], make([]uint16, max(slotsPerKey, 2*len(batch.slots)))...)
-	for index := range batch.writes {
-		write := &batch.writes[index]
-		slot, _ := batch.findWrite(write.hash, batch.getKey(write))
-		*slot = uint16(index + 1)
+// hashWrites changes nothing in an empty batch.
+func (batch *writeBatch) hashWrites() {
+	if slotCount := slotsPerKey * len(batch.writes); slotCount > len(batch.slots) {
+		batch.slots, batch.hashedCount = append(batch.slots[:0], make([]uint16, 1<<bits.Len(uint(slotCount-1)))...), 0
+	}
+	for ; batch.hashedCount < len(batch.writes); batch.hashedCount++ {
+		write := &batch.writes[batch.hashedCount]
+		if write.isReplaced {
+			continue
+		}
+		write.hash = hashKey(batch.getKey(write))
+		slot, earlier := batch.findWrite(write.hash, batch.getKey(write))
+		if *slot = uint16(batch.hashedCount + 1); earlier != nil {
+			earlier.isReplaced = true
+		}
 	}
 }
 
 // applyWrites empties the batch.
 func (batch *writeBatch) applyWrites(tree *rowTree) {
+	batch.hashWrites()
 	for index := range batch.writes {
-		if write := &batch.writes[index]; write.isDeletion {
+		switch write := &batch.writes[index]; {
+		case write.isReplaced:
+		case write.isDeletion:
 			tree.deleteRow(batch.getKey(write))
-		} else {
+		default:
 			tree.putRow(batch.getKey(write), batch.getValue(write))
 		}
 	}
-	if len(batch.slots) > 4*slotsPerKey*len(batch.writes) { // A table that is scanned after every write then clears few slots.
-		batch.slots = batch.slots[:0]
-	}
-	clear(batch.slots)
-	*batch = writeBatch{data: batch.data[:0], writes: batch.writes[:0], slots: batch.slots}
+	*batch = writeBatch{data: batch.data[:0], writes: batch.writes[:0], slots: batch.slots[:0]}
 }
