@@ -68,7 +68,8 @@ func (w *WAL) startBatchWrite() {
 }
 
 func (w *WAL) writeFrame(written *batch, target *segment) {
-	frame := disk.Write{File: target.file, Data: w.writer.buildBlocks(written.segment, written.payload), Offset: target.length}
+	frame := disk.Write{File: target.file, Data: written.sealFrame(w.nextSequence), Offset: target.length}
+	w.nextSequence++
 	w.reserveFrame(target, int64(len(frame.Data)))
 	frameSize := frameHeaderSize + len(written.payload)
 	if w.bounds.file == nil || frameSize > maxCopiedFrameSize {
@@ -105,7 +106,7 @@ func (w *WAL) finishFrameWrite(written *batch, err error) {
 	if w.recordError(err); w.err != nil {
 		return
 	}
-	w.durableSequence = w.writer.nextSequence - 1
+	w.durableSequence = w.nextSequence - 1
 	w.syncCount++
 	if written.segment != w.durableSegment {
 		w.durableSegment = written.segment

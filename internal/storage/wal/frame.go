@@ -16,13 +16,13 @@ type frameHeader struct {
 	payloadChecksum uint32
 }
 
-// encodeFrame writes a frame to the start of buffer, which must be large enough.
-func encodeFrame(buffer []byte, segment, sequence uint64, payload []byte) {
+// encodeFrameHeader overwrites the first frameHeaderSize bytes of buffer.
+func encodeFrameHeader(buffer []byte, segment, sequence uint64, payload []byte) {
 	header := storage.ByteOrder.AppendUint64(buffer[:0], segment)
 	header = storage.ByteOrder.AppendUint64(header, sequence)
 	header = storage.ByteOrder.AppendUint64(header, uint64(len(payload)))
 	header = storage.ByteOrder.AppendUint32(header, storage.ComputeChecksum(payload))
-	copy(buffer[len(storage.AppendChecksum(header)):], payload)
+	storage.AppendChecksum(header)
 }
 
 // decodeFrameHeader reports whether data starts with a frame header of segment.

@@ -55,7 +55,7 @@ type WAL struct {
 
 	batches      []*batch // unwritten, oldest first; only the last accepts records
 	spareBatches []*batch
-	writer       frameWriter
+	nextSequence uint64
 	isWriting    bool
 
 	durableSequence uint64 // of the last frame that this WAL has written, or 0
@@ -68,15 +68,6 @@ type WAL struct {
 	syncCount    uint64
 	err          error
 }
-
-// batch is the content of one future frame.
-type batch struct {
-	segment   uint64
-	payload   []byte
-	callbacks []func(error)
-}
-
-func (b *batch) hasFrame() bool { return len(b.payload) > 0 }
 
 // Open calls replay for every record in order, with a slice that is valid
 // only during the call, and starts a new segment. It blocks. The replayed
@@ -122,8 +113,8 @@ func Open(fs disk.FS, executor disk.Executor, options Options, replay func(segme
 		w.durableSegment = replayed.number
 	}
 	w.segments = append(slices.Clip(scanner.segments), current)
-	w.writer.nextSequence = max(1, scanner.nextSequence)
-	w.replayedSequence = w.writer.nextSequence - 1
+	w.nextSequence = max(1, scanner.nextSequence)
+	w.replayedSequence = w.nextSequence - 1
 	w.retainedSize = w.computeRetainedSize()
 	w.maintainSegments()
 	return w, scanner.recovery, nil
@@ -134,8 +125,7 @@ func (w *WAL) GetDurableSequence() uint64 { return max(w.replayedSequence, w.dur
 
 // Append copies record into the log's buffer.
 func (w *WAL) Append(record []byte) {
-	open := w.getOpenBatch()
-	open.payload = appendRecord(open.payload, record)
+	w.getOpenBatch().addRecord(record)
 	w.hasAppended = true
 }
 

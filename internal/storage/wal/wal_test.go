@@ -250,7 +250,8 @@ func TestWALOnTheOperatingSystem(t *testing.T) {
 
 func encodeTestFrame(sequence uint64, payload []byte) []byte {
 	frame := make([]byte, frameHeaderSize+len(payload))
-	encodeFrame(frame, 1, sequence, payload)
+	encodeFrameHeader(frame, 1, sequence, payload)
+	copy(frame[frameHeaderSize:], payload)
 	return frame
 }
 
