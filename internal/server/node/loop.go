@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -81,9 +82,11 @@ func (node *Node) Run(ctx context.Context) error {
 // runEngine starts and returns as the owner of the loop.
 func (node *Node) runEngine(ctx context.Context) error {
 	defer node.timer.stop()
+	defer node.thread.setLocked(false)
 	defer context.AfterFunc(ctx, node.requestIteration)()
 	node.iterationErr = nil
 	for ctx.Err() == nil && node.iterationErr == nil {
+		node.thread.setLocked(node.thread.isRequired)
 		time.Sleep(node.getPacingDelay())
 		if node.runIteration() && node.inbox.release() {
 			<-node.inbox.handOff
@@ -108,7 +111,7 @@ func (node *Node) requestIteration() {
 // false if the loop has ended.
 func (node *Node) addAndRun(enqueue func(*events)) bool {
 	isAdded, isOwner := node.inbox.add(enqueue)
-	if isOwner && (node.getPacingDelay() > 0 || !node.runIteration() || !node.inbox.release()) {
+	if isOwner && (node.thread.isRequired || node.getPacingDelay() > 0 || !node.runIteration() || !node.inbox.release()) {
 		node.inbox.passOwnership()
 	}
 	return isAdded
@@ -142,6 +145,7 @@ func (node *Node) runIteration() bool {
 }
 
 func (node *Node) handleEvents(now engine.Time, group *events) {
+	callCount := 0
 	for _, callback := range group.callbacks {
 		callback()
 	}
@@ -150,13 +154,16 @@ func (node *Node) handleEvents(now engine.Time, group *events) {
 			node.engine.GetReplicaManager().ReportDisconnect(now.Monotonic, inbound.from)
 			continue
 		}
+		callCount += len(inbound.packet.Requests)
 		node.engine.Receive(now, inbound.from, inbound.packet)
 		inbound.packet.Reset()
 		packetPool.Put(inbound.packet)
 	}
 	for _, submitted := range group.submissions {
+		callCount += submitted.remainingCount
 		node.engine.SubmitGroup(now, &submitted.group)
 	}
+	node.thread.recordIteration(now.Monotonic, callCount, runtime.NumCPU())
 }
 
 func (node *Node) sendPacket(to topology.NodeID, packet *protocol.Packet) {

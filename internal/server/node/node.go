@@ -83,6 +83,7 @@ type Node struct {
 	iterationErr    error
 	// iterationInterval is the least time from the start of the last iteration to that of the next.
 	iterationInterval time.Duration
+	thread            loopThread
 	timer             loopTimer
 }
 
