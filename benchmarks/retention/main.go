@@ -1,4 +1,5 @@
-// Command retention measures the event feed and the compaction of deleted pools. Run it from the repository's root:
+// Command retention measures the event feed and the compaction of deleted pools. Each deletion waits for the minimum
+// retention of 10 minutes. Run it from the repository's root:
 //
 //	go build -o build/escrowd ./cmd/escrowd && go run ./benchmarks/retention rounds|lag|onsale
 package main
@@ -27,7 +28,7 @@ var (
 	workloadPath  = flag.String("workload", "workloads/onsale-15.json", "lag and onsale: the cluster; onsale: also the traffic")
 	roundCount    = flag.Int("rounds", 3, "rounds and onsale: number of rounds")
 	attemptCount  = flag.Int("attempts", 3_000_000, "number of attempts on each pool")
-	idleTime      = flag.Duration("idle", 0, "rounds: minimum time from a DELETE to its measurement")
+	idleTime      = flag.Duration("idle", 0, "rounds: minimum time from the end of a retention to its measurement")
 	attemptRate   = flag.Int("rate", 333_000, "lag: attempts per second in all, of which the first site gets 40%")
 )
 

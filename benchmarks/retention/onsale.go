@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// deletionDelay counts from the launch of an on-sale, which precedes its traffic by about 2 s.
-const deletionDelay = 4 * time.Second
+// compactionDelay counts from the launch of an on-sale, which precedes its traffic by about 2 s.
+const compactionDelay = 4 * time.Second
 
 // measureOnSale alternates on-sales that run alone, beside consumers and beside a compaction.
 func (bed *testbed) measureOnSale(ctx context.Context) (err error) {
@@ -24,14 +24,15 @@ func (bed *testbed) measureOnSale(ctx context.Context) (err error) {
 	for round := 0; round < *roundCount && err == nil; round++ {
 		err = errors.Join(bed.runOnSale(ctx, "alone"),
 			bed.followFeeds(ctx, consumers, func() error { return nil }),
-			bed.followFeeds(ctx, consumers, func() error { return bed.runOnSale(ctx, "feed") }))
-		var deletion errgroup.Group
-		deletion.Go(func() error {
-			time.Sleep(deletionDelay)
+			bed.followFeeds(ctx, consumers, func() error { return bed.runOnSale(ctx, "feed") }),
+			bed.deletePool(ctx, fmt.Sprint("deleted-", round), compactionDelay))
+		var compaction errgroup.Group
+		compaction.Go(func() error {
+			time.Sleep(compactionDelay)
 			defer func(startedAt time.Time) { fmt.Printf("compacted in %.1f s\n", time.Since(startedAt).Seconds()) }(time.Now())
-			return bed.deletePool(ctx, fmt.Sprint("deleted-", round))
+			return bed.waitForCompaction(ctx)
 		})
-		err = errors.Join(err, bed.runOnSale(ctx, "compaction"), deletion.Wait())
+		err = errors.Join(err, bed.runOnSale(ctx, "compaction"), compaction.Wait())
 	}
 	return err
 }

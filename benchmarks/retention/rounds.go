@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/tools/devcluster"
 )
 
@@ -31,12 +32,14 @@ func (bed *testbed) measureRounds(ctx context.Context) error {
 			}
 			return pool
 		}))
-		soldOutUsage, deletedAt := bed.formatUsage(ctx), time.Now()
-		if err := errors.Join(err, bed.deletePool(ctx, pool)); err != nil {
+		soldOutUsage := bed.formatUsage(ctx)
+		err = errors.Join(err, bed.deletePool(ctx, pool, 0))
+		freedAt := time.Now()
+		if err := errors.Join(err, bed.waitForCompaction(ctx)); err != nil {
 			return err
 		}
-		time.Sleep(*idleTime - time.Since(deletedAt))
-		fmt.Printf("round %2d: sold out: %s; %.1f s after DELETE: %s;", round+1, soldOutUsage, time.Since(deletedAt).Seconds(), bed.formatUsage(ctx))
+		time.Sleep(*idleTime - time.Since(freedAt))
+		fmt.Printf("round %2d: sold out: %s; %.1f s after the retention: %s;", round+1, soldOutUsage, time.Since(freedAt).Seconds(), bed.formatUsage(ctx))
 		restartTime, err := bed.measureRestart(ctx)
 		if err != nil {
 			return err
@@ -46,10 +49,21 @@ func (bed *testbed) measureRounds(ctx context.Context) error {
 	return nil
 }
 
-// deletePool returns once every replica has compacted the pool's records.
-func (bed *testbed) deletePool(ctx context.Context, pool string) error {
-	err := bed.clients[0].DeletePool(ctx, pool, true)
-	time.Sleep(2 * pollInterval) // Followers apply the deletion after the next heartbeat.
+// deletePool returns at leadTime before the end of the pool's retention.
+func (bed *testbed) deletePool(ctx context.Context, pool string, leadTime time.Duration) error {
+	if err := bed.clients[0].DeletePool(ctx, pool, true); err != nil {
+		return err
+	}
+	select {
+	case <-time.After(timing.MinEventRetention - leadTime):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// waitForCompaction returns once every replica has compacted the records of the freed pools.
+func (bed *testbed) waitForCompaction(ctx context.Context) (err error) {
+	time.Sleep(2 * pollInterval) // Followers learn of a freed pool after the next heartbeat.
 	for siteIndex := range bed.clients {
 		for _, address := range bed.ListAddresses(siteIndex) {
 			err = errors.Join(err, bed.waitForMetric(ctx, address, "escrowd_pending_compactions", 0))
