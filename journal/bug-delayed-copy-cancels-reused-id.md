@@ -59,3 +59,5 @@ Another model checked that edit by reading: it adds one call, and changes no oth
 **Still open.** The repeat does not end the wait. If a stale extension's repeat leaves the hold less than 1.5 s, the hold expires late: a confirm 1.1 s after `expires_at` got `200`, and `409` without the deletion or on `121a5fa5`.
 The hold keeps its units until then, so nothing is oversold. No fix was tried: the leader cannot tell which stale call a write repeats, and ending the wait could expire a hold whose stale confirm is still to be repeated.
 `TestKnownBugHoldExpiresLateAfterTheRepeatOfAStaleExtension` shows it.
+
+**Superseded.** [An id now belongs to one order](id-reservation.md), which ends these cases. The tests above are gone.

@@ -11,3 +11,5 @@ and a saved refusal of a write closes its id. The caller has seen no refusal, so
 **Fix.** None was attempted, for lack of time. Ending the release without a saved result, if its caller no longer waits, may be enough.
 
 **Test.** `TestKnownBugWaitingReleaseClosesAFreedID`, an expected failure.
+
+**Superseded.** [An id now belongs to one order](id-reservation.md), which ends these cases. The tests above are gone.

@@ -82,6 +82,10 @@ type checker struct {
 	pools      map[string]*poolHistory
 	// idCalls holds the calls on each grant id, without the responses that a deletion or a loss explains.
 	idCalls map[string]callList
+	// lostWrites holds an attempt of each write whose commit may be lost, with a response if one has any.
+	lostWrites map[record.Request]record.Call
+	// restoredIDs holds the ids of those writes. A settlement saves the events of the difference between two states, under ids of its own.
+	restoredIDs map[string]bool
 	// tour holds the pools and ids that grants, grantItems and pools omit.
 	tour *tour
 }

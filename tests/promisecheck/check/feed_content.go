@@ -3,6 +3,7 @@ package check
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
@@ -70,7 +71,10 @@ func (checker *checker) checkLifecycleEvents(pool *poolHistory, events []record.
 	}
 	eventTypes := map[record.Operation]string{record.OpenPool: "opened", record.ClosePool: "closed"}
 	for _, event := range events[1:] {
-		isExplained := event.Type == "scheduled" && pool.opensAt != 0 && len(checker.events[record.Loss]) > 0 // A settlement restores opens_at.
+		// A settlement restores opens_at, and after the loss of every site the state of the sale.
+		isExplained := slices.ContainsFunc(checker.events[record.Loss], func(loss record.Event) bool {
+			return event.Type == "scheduled" && pool.opensAt != 0 || loss.Description == "" && record.ConvertTime(event.Time) <= loss.End && event.Type != "created"
+		})
 		for _, attempts := range pool.writes {
 			isExplained = isExplained || eventTypes[attempts[0].Operation] == event.Type && (event.ID == "" || event.ID == attempts[0].ID)
 		}
@@ -117,7 +121,7 @@ func (checker *checker) replayGrant(grant *grantHistory, events []record.FeedEve
 	}
 	for _, call := range grant.calls {
 		eventType := map[record.Operation]string{record.Confirm: "confirmed", record.Extend: "extended"}[call.Operation]
-		if eventType == "" || grant.getTTL() == 0 || call.body.Remaining == 0 {
+		if eventType == "" || grant.getTTL() == 0 || call.body.Remaining == 0 || checker.isLostWrite(call.Request) {
 			continue
 		}
 		matching := slices.DeleteFunc(slices.Clone(events), func(event record.FeedEvent) bool { return event.Type != eventType || event.ID != call.ID })
@@ -130,9 +134,10 @@ func (checker *checker) replayGrant(grant *grantHistory, events []record.FeedEve
 
 // applyEvent reports whether the event is possible in the state, and has a cause in the record.
 func (checker *checker) applyEvent(grant *grantHistory, state *itemState, event record.FeedEvent) bool {
+	isRestored := checker.restoredIDs[grant.id] && (event.ID == "" || strings.HasPrefix(event.ID, "settlement-"))
 	isRequested := func(operation record.Operation) bool {
 		return slices.ContainsFunc(grant.calls, func(call *call) bool {
-			return call.Operation == operation && call.ID == event.ID && !checker.writes[call.Request].isRejected()
+			return call.Operation == operation && (call.ID == event.ID || isRestored && checker.isLostWrite(call.Request)) && !checker.writes[call.Request].isRejected()
 		})
 	}
 	before := *state
@@ -152,7 +157,8 @@ func (checker *checker) applyEvent(grant *grantHistory, state *itemState, event 
 		return affectsAll && before.isHeld && isRequested(record.Extend)
 	case "released":
 		state.remaining -= event.Quantity
-		return event.Quantity > 0 && state.remaining >= 0 && isRequested(record.Release)
+		return event.Quantity > 0 && state.remaining >= 0 &&
+			(isRequested(record.Release) || isRestored && (isRequested(record.Cancel) || isRequested(record.CancelIfHeld)))
 	case "cancelled":
 		state.remaining = 0
 		return affectsAll && grant.calls.findState("expired") == nil && (isRequested(record.Cancel) || before.isHeld && isRequested(record.CancelIfHeld))
@@ -167,7 +173,7 @@ func (checker *checker) applyEvent(grant *grantHistory, state *itemState, event 
 func (checker *checker) checkReleaseEvents(items []*grantHistory, events []record.FeedEvent) {
 	responses := map[record.Request]int64{}
 	for _, grant := range items {
-		if pool := checker.pools[grant.pool]; pool == nil || !pool.isLive() {
+		if pool := checker.pools[grant.pool]; pool == nil || !pool.isLive() || checker.restoredIDs[grant.id] {
 			return
 		}
 		for _, call := range grant.calls {

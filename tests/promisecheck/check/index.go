@@ -21,6 +21,7 @@ func (checker *checker) indexRecord(input record.Record) {
 	for _, event := range input.Events {
 		checker.events[event.Kind] = append(checker.events[event.Kind], event)
 	}
+	checker.indexLostWrites(input.Calls)
 	for _, recorded := range input.Calls {
 		recorded.Start = recorded.Start.Add(-checker.options.ClockTolerance)
 		recorded.End = recorded.End.Add(checker.options.ClockTolerance)
@@ -42,7 +43,7 @@ func (checker *checker) indexRecord(input record.Record) {
 
 	grantCalls := map[string]callList{}
 	for _, call := range checker.calls {
-		if checker.mayShowDeletion(call) || checker.isLosableResponse(call) {
+		if checker.mayShowDeletion(call) || checker.isLosableResponse(call) || checker.repeatsLostResult(call) {
 			call = discardResponse(call)
 		}
 		isKeylessDeletion := call.Operation == record.DeletePool && call.ID == "" // Its success is repeated as 404.

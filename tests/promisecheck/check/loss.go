@@ -2,12 +2,13 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
 )
 
-// The exemptions of "After a disaster" in docs/guarantees.md. None applies to an order or an adjustment that has succeeded.
+// The exemptions of "After a disaster" in docs/guarantees.md. None applies to the units of an order or an adjustment that has succeeded.
 
 // getLossEnd returns the end of the Loss event during which a shard of its site may have handled the call, or 0.
 func (checker *checker) getLossEnd(call *call) (end record.Time) {
@@ -65,6 +66,62 @@ func (checker *checker) isLosableResponse(call *call) bool {
 		isLosable = call.IsSuccess()
 	}
 	return isLosable && checker.mayShowLostCommit(call)
+}
+
+// indexLostWrites must precede the parsing of the responses.
+func (checker *checker) indexLostWrites(calls []record.Call) {
+	checker.lostWrites, checker.restoredIDs = map[record.Request]record.Call{}, map[string]bool{}
+	hasEarlierSuccess := map[record.Request]bool{}
+	for _, recorded := range calls {
+		switch isLost := checker.mayShowLostCommit(&call{Call: recorded}); {
+		case recorded.Operation.IsRead() || len(checker.events[record.Destruction]) == 0:
+		case isLost && !checker.lostWrites[recorded.Request].IsDecided():
+			checker.lostWrites[recorded.Request], checker.restoredIDs[recorded.GrantID] = recorded, true
+		case !isLost && recorded.IsSuccess() && recorded.End < checker.events[record.Destruction][0].End:
+			hasEarlierSuccess[recorded.Request] = true
+		}
+	}
+	maps.DeleteFunc(checker.lostWrites, func(request record.Request, _ record.Call) bool { return hasEarlierSuccess[request] })
+	delete(checker.restoredIDs, "")
+}
+
+func (checker *checker) isLostWrite(request record.Request) bool {
+	_, isLost := checker.lostWrites[request]
+	return isLost
+}
+
+// findLostAttempt returns an attempt of the call's write whose commit may be lost, if the call follows the destruction.
+func (checker *checker) findLostAttempt(repeat *call) (lost record.Call, found bool) {
+	lost, found = checker.lostWrites[repeat.Request]
+	return lost, found && repeat.End > checker.events[record.Destruction][0].End
+}
+
+// repeatsLostResult reports whether the response is one that "Settle" in docs/runbook.md allows instead of a lost result.
+// Those show the order's present state, so the checks rely on its reads instead.
+func (checker *checker) repeatsLostResult(repeat *call) bool {
+	lost, found := checker.findLostAttempt(repeat)
+	if !found {
+		return false
+	}
+	original, _ := record.ParseBody(lost.Body)
+	switch operation, code := repeat.Operation, repeat.body.Code; {
+	case operation.IsSaleCall():
+		return lost.IsSuccess() && code == "id_conflict" && operation != record.ClosePool && checker.events[record.Loss][0].Description == ""
+	case original.Code == "grant_not_found": // The id is restored as cancelled.
+		return code == "cancelled" || code == "release_exceeds_grant" || operation == record.Release && repeat.IsSuccess() && repeat.body.Released == 0
+	case operation == record.Grant: // An extension has changed its expires_at.
+		body := repeat.body
+		body.ExpiresAt = original.ExpiresAt
+		return repeat.IsReplayed && lost.IsSuccess() && body == original && repeat.body.ExpiresAt.After(original.ExpiresAt)
+	case operation == record.Confirm:
+		return lost.IsSuccess() && (repeat.IsSuccess() || code == "released" || code == "cancelled")
+	case operation == record.Cancel || operation == record.CancelIfHeld:
+		return lost.IsSuccess() && repeat.IsSuccess()
+	case operation == record.Release && repeat.ID == "" && repeat.Pool == "": // No line can list it.
+		return repeat.IsSuccess() && repeat.body.Remaining == 0 && (repeat.body.Released == 0 || repeat.IsReplayed)
+	default:
+		return repeat.GrantID != "" && repeat.IsSuccess() && repeat.IsReplayed
+	}
 }
 
 // isRepeatedBeforeSettlement matches an entry of docs/known-issues.md: after the loss of every site, the repeat of a lost close

@@ -47,6 +47,7 @@ func (checker *checker) parseCall(recorded record.Call) *call {
 	case err != nil:
 		checker.addViolation(KnownResponses, "malformed body: %v: %v", err, parsed)
 	case response == "404 pool_not_found": // See checkMissingPools.
+	case checker.repeatsLostResult(parsed):
 	case !slices.Contains(decidedResponses[parsed.Operation], response) && !slices.Contains(undecidedResponses, response):
 		checker.addViolation(KnownResponses, "unexpected status or code: %v", parsed)
 	}

@@ -74,7 +74,7 @@ func (checker *checker) checkOrderEvents(order *orderHistory, pool string, audit
 		}
 	}
 	hasUnits := func(state orderState) bool { return checker.tour.countUnits(state, pool) == units }
-	if !slices.ContainsFunc(order.listStates(audit.Start, audit.End), hasUnits) || !maps.Equal(amendments, expectedAmendments) {
+	if !slices.ContainsFunc(order.listStates(audit.Start, audit.End), hasUnits) || !maps.Equal(amendments, expectedAmendments) && !checker.restoredIDs[order.grant.GrantID] {
 		checker.addViolation(Feed, "id=%s has amendments=%v in pool=%s, and its last call is %v, but events=%+v",
 			order.grant.GrantID, expectedAmendments, pool, order.calls[len(order.calls)-1], events)
 	}

@@ -71,12 +71,16 @@ func (checker *checker) checkEventVersions(events eventsBySubject) {
 		}
 		for index := 1; index < len(sequence); index++ {
 			previous, event := sequence[index-1], sequence[index]
-			if isSameChange := event.ChangeID == previous.ChangeID; event.Version < previous.Version || isSameChange != (event.Version == previous.Version) {
+			// A settlement restores an exchange as an addition and a release.
+			isSameChange, isSameVersion := event.ChangeID == previous.ChangeID, event.Version == previous.Version
+			if event.Version < previous.Version || isSameChange != isSameVersion && !checker.restoredIDs[subject.grantID] {
 				checker.addViolation(Versions, "event=%+v follows event=%+v", event, previous)
 			}
 		}
 		for _, call := range calls {
-			checker.compareVersionWithEvents(call, sequence)
+			if call.Operation == record.Grant || !checker.isLostWrite(call.Request) {
+				checker.compareVersionWithEvents(call, sequence)
+			}
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -82,8 +83,7 @@ func (run *run) startLoadWithRemoteWrites() {
 	run.expectProgressFor(saleCycleDuration)
 }
 
-// recoverAndSettle follows the runbook, but exports only the writes since KNOWN UNTIL. Unless lostSite is "", for all, it
-// also omits sale calls and the acknowledged remotely durable writes, so the read-back finds those only if the other sites had them.
+// recoverAndSettle follows the runbook, but exports only the orders that have changed since KNOWN UNTIL. lostSite is "" for all.
 func (run *run) recoverAndSettle(lostSite string, recoverFlags ...string) {
 	lostAt := time.Now()
 	run.recorder.AddEvent(record.Destruction, record.GetTime(), lostSite)
@@ -100,19 +100,32 @@ func (run *run) recoverAndSettle(lostSite string, recoverFlags ...string) {
 	}
 
 	run.sleepFor(time.Until(lostAt.Add(traffic.AttemptTimeout + time.Second)))
-	callsPath := filepath.Join(run.directory, "calls.jsonl")
-	content := traffic.EncodeSettlementFile(run.recorder.GetRecord().Calls, func(call record.Call) bool {
-		return call.End >= knownUntil && (lostSite == "" || !call.Operation.IsSaleCall() && (call.Durability == "" || !call.IsSuccess()))
-	})
-	run.requireSuccess(os.WriteFile(callsPath, slices.Concat(content, []byte(`{"op":"grant"`)), 0o600))
-	if _, err := run.cluster.RunConfigCommand(run.ctx, "cluster", "settle", "--calls", callsPath); err == nil {
-		run.requireSuccess(fmt.Errorf("the settlement accepted path=%q with a truncated line", callsPath))
-	}
-	run.requireSuccess(os.WriteFile(callsPath, content, 0o600))
-	run.runWithInterruptions("cluster", "settle", "--calls", callsPath)
+	run.settleFromOrders(traffic.SettlementScope{KnownUntil: knownUntil, HasLostEverySite: lostSite == "", LostAt: record.ConvertTime(lostAt)})
 	run.recorder.AddEvent(record.Loss, knownUntil, lostSite)
 	run.expectRecovery()
 	run.sleepFor(2 * time.Second)
+}
+
+var deficitPattern = regexp.MustCompile(`pool="([^"]+)" has surplus=-`)
+
+// settleFromOrders lists unanswered writes only as the remedy for a deficit.
+func (run *run) settleFromOrders(scope traffic.SettlementScope) {
+	path, calls := filepath.Join(run.directory, "orders.jsonl"), run.recorder.GetRecord().Calls
+	tryFile := func(content []byte, flags ...string) error {
+		run.requireSuccess(os.WriteFile(path, content, 0o600))
+		_, err := run.cluster.RunConfigCommand(run.ctx, append([]string{"cluster", "settle", "--orders", path}, flags...)...)
+		return err
+	}
+	content := traffic.EncodeSettlementFile(calls, scope)
+	if tryFile(slices.Concat(content, []byte(`{"id":"a"`))) == nil {
+		run.requireSuccess(fmt.Errorf("the settlement accepted path=%q with a truncated line", path))
+	}
+	for _, match := range deficitPattern.FindAllStringSubmatch(fmt.Sprint(tryFile(content, "--dry-run")), -1) {
+		run.logAction("list the unanswered writes of pool=%s", match[1])
+		scope.ResoldPools = append(scope.ResoldPools, match[1])
+	}
+	run.requireSuccess(os.WriteFile(path, traffic.EncodeSettlementFile(calls, scope), 0o600))
+	run.runWithInterruptions("cluster", "settle", "--orders", path)
 }
 
 // runWithInterruptions kills a command after ever longer times, until it ends by itself. It returns the output.

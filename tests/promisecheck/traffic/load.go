@@ -27,7 +27,7 @@ type Workload struct {
 	Timeout time.Duration
 	// IsBasic omits availability reads, and the checkouts, sales, tours and feeds that earlier releases lack.
 	IsBasic bool
-	// HasRemoteWrites makes some grants, confirms and releases remotely durable.
+	// HasRemoteWrites prepares for a settlement: it makes some writes remotely durable, and serializes those that have an id in their order.
 	HasRemoteWrites bool
 	// ReusesIDs sends grants with the ids of deleted pools, which earlier releases accept.
 	ReusesIDs bool

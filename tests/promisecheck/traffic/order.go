@@ -45,6 +45,8 @@ type order struct {
 	grant    record.Request
 	// remoteOperation, unless it is "", is sent with remote durability.
 	remoteOperation record.Operation
+	// writeLock is described at sendOnRoute.
+	writeLock sync.RWMutex
 }
 
 func (load *Load) makeOrder(ctx context.Context, pool *loadPool, random *rand.Rand) *order {
@@ -175,18 +177,33 @@ func (order *order) sendGrant(ttl time.Duration) (isGranted bool) {
 
 // sendRequest waits for a decision, and sometimes repeats the request on another route.
 func (order *order) sendRequest(request record.Request) record.Response {
-	response := order.load.sendRequest(order.ctx, order.route, request)
+	response := order.sendOnRoute(order.route, request)
 	if order.random.IntN(8) == 0 {
-		order.load.sendRequest(order.ctx, order.drawRoute(), request)
+		order.sendOnRoute(order.drawRoute(), request)
 	}
 	return response
+}
+
+// sendOnRoute keeps a response from including an unanswered release, extension or amendment, if a settlement may follow.
+// The order's line could not list that call's id, so its repeat would be applied again.
+func (order *order) sendOnRoute(route Route, request record.Request) record.Response {
+	switch {
+	case !order.load.workload.HasRemoteWrites || request.Operation.IsRead():
+	case request.Operation == record.Release || request.Operation == record.Extend || request.Operation == record.Amend:
+		order.writeLock.Lock()
+		defer order.writeLock.Unlock()
+	default:
+		order.writeLock.RLock()
+		defer order.writeLock.RUnlock()
+	}
+	return order.load.sendRequest(order.ctx, route, request)
 }
 
 func (order *order) sendConcurrently(requests ...record.Request) {
 	var group sync.WaitGroup
 	for _, request := range requests {
 		route := order.drawRoute()
-		group.Go(func() { order.load.sendRequest(order.ctx, route, request) })
+		group.Go(func() { order.sendOnRoute(route, request) })
 	}
 	group.Wait()
 }
