@@ -97,7 +97,7 @@ func (leader *leader) needsSettlement(request *protocol.Request) bool {
 		} else if operation == protocol.OperationConfirm {
 			return record.ConfirmedUnits == 0
 		}
-		// A lost deletion may have freed the id for other parameters.
+		// A settlement may replace the record, and a saved conflict would outlast that.
 		return record.Outcome != protocol.OutcomeCancelled && !record.MatchesRequest(request)
 	default:
 		return true
