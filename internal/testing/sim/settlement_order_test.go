@@ -33,6 +33,22 @@ func TestAssumedSaleConfirmsNoOverdueHold(t *testing.T) {
 	scenario.expectOrder(result.Pools[0].GrantID, protocol.StateConfirmed, result.Pools[0].Quarantined+4)
 }
 
+// The responses about a cart do not show whether its units were released or removed.
+func TestLostRemovalFromACartIsReplayed(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 2, false)
+	cart := makeGrant(scenario.MakeID(lostSite), 0)
+	cart.Cart = &protocol.Cart{Items: []protocol.Item{{Pool: showPool, Quantity: 3}}}
+	removal := makeAmendment(cart.ID, "fewer", map[string]int64{showPool: -1})
+	scenario.recordWrite(lostSite, cart)
+	line := scenario.recordWrite(lostSite, removal)
+	line.State.IsAmended = false
+	scenario.replaceSite(lostSite)
+	scenario.settle(makeFile(line))
+	call := scenario.expectCode(protocol.CodeOK, lostSite, removal)
+	scenario.require(call.Response.Replayed && call.Response.Grant.Remaining == 2, "%v has grant=%+v, expected a replay", call, call.Response.Grant)
+}
+
 func TestLostOperationsDoNotRunAgain(t *testing.T) {
 	t.Parallel()
 	scenario, lostSite, _ := newCutOffSite(t, 2, false)

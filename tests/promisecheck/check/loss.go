@@ -109,6 +109,8 @@ func (checker *checker) repeatsLostResult(repeat *call) bool {
 		return lost.IsSuccess() && code == "id_conflict" && operation != record.ClosePool && checker.events[record.Loss][0].Description == ""
 	case original.Code == "grant_not_found": // The id is restored as cancelled.
 		return code == "cancelled" || code == "release_exceeds_grant" || operation == record.Release && repeat.IsSuccess() && repeat.body.Released == 0
+	case operation == record.Grant && !lost.IsDecided(): // Another write has shown the outcome, but not the pool that caused it.
+		return repeat.IsReplayed && code == "sold_out" && repeat.body.Pool == "" && !repeat.Items.IsEmpty()
 	case operation == record.Grant: // An extension has changed its expires_at.
 		body := repeat.body
 		body.ExpiresAt = original.ExpiresAt
