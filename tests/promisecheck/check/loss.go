@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"maps"
+	"net/http"
 	"slices"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
@@ -73,9 +74,9 @@ func (checker *checker) indexLostWrites(calls []record.Call) {
 	checker.lostWrites, checker.restoredIDs = map[record.Request]record.Call{}, map[string]bool{}
 	hasEarlierSuccess := map[record.Request]bool{}
 	for _, recorded := range calls {
-		switch isLost := checker.mayShowLostCommit(&call{Call: recorded}); {
+		switch known, isLost := checker.lostWrites[recorded.Request], checker.mayShowLostCommit(&call{Call: recorded}); {
 		case recorded.Operation.IsRead() || len(checker.events[record.Destruction]) == 0:
-		case isLost && !checker.lostWrites[recorded.Request].IsDecided():
+		case isLost && (!known.IsDecided() || known.Status == http.StatusLocked):
 			checker.lostWrites[recorded.Request], checker.restoredIDs[recorded.GrantID] = recorded, true
 		case !isLost && recorded.IsSuccess() && recorded.End < checker.events[record.Destruction][0].End:
 			hasEarlierSuccess[recorded.Request] = true
