@@ -26,6 +26,7 @@ Each entry records one decision or bug: the problem, the options with their numb
 | [Off-site copies, backups and remote durability](off-site-copy.md) | Each shard's record log is copied to another site, and a write can wait for that copy. | Yes |
 | [Recovering from lost commits](settlement.md) | A shard that may have lost commits restarts owning nothing, and the shop's records decide what was sold. | Yes, but the next entry replaces its file of calls |
 | [Settling from each order's state](settlement-from-states.md) | The shop gives each order's last state and version, so that a settlement infers no history. | Yes |
+| [An id belongs to one order](id-reservation.md) | A deleted pool keeps its ids reserved for at least ten minutes, which replaced a clock that let timely confirms expire. | Yes |
 | [Adding shards and sites](growth.md) | Every earlier shard records a new one before it serves, so no configuration file decides which shards exist. | Yes |
 | [Which mechanisms pay](mechanisms-that-pay.md) | Six proposed simplifications were measured, each by switching a mechanism off. | Yes |
 | [The record on-sale](record-on-sale.md) | A million attempts a second on 130,000 small pools is far out of reach, mostly for the messages that move units. | Yes |
@@ -244,6 +245,7 @@ Most are fixed. [Known issues](../docs/known-issues.md) lists those that are ope
 - [A confirm that got 503 confirmed a later hold with its id](bug-detached-confirm-of-reused-id.md)
 - [An id was granted again after its confirm had got `409 expired`](bug-refused-id-reused-after-deletion.md)
 - [Repeats executed again after an exchange and a deletion](bug-results-lost-after-exchange.md)
+- [A status said `open` for a pool that never opened](bug-status-open-after-close.md)
 - [A release that waits at its pool's deletion closes the freed id](bug-waiting-release-closes-freed-id.md)
 - [A write took effect after its retry got `404`](bug-write-after-not-found.md)
 

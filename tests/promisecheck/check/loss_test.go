@@ -168,3 +168,18 @@ func TestSoldOutOfAnUnansweredTourGrantMustBeTrue(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheReplayOfALostReleaseMayShowThePresentState(t *testing.T) {
+	destruction := record.Event{Kind: record.Destruction, Start: convertSeconds(10), End: convertSeconds(10)}
+	for _, test := range []struct {
+		knownUntilSeconds       float64
+		isReplayed, isViolation bool
+	}{{1, true, false}, {1, false, true}, {9.7, true, true}} {
+		calls := makeCorrectFixture()
+		calls.addCall("repeated release", 20, calls["release"].Request, 200, `{"released":2,"remaining":3}`).IsReplayed = test.isReplayed
+		loss := record.Event{Kind: record.Loss, Start: convertSeconds(test.knownUntilSeconds), End: convertSeconds(19), Description: "fra"}
+		if report := calls.verifyRecord(testOptions, loss, destruction); (len(report.Violations[OneOutcome]) > 0) != test.isViolation {
+			t.Errorf("test=%+v: %v", test, report)
+		}
+	}
+}
