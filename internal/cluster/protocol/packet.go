@@ -137,11 +137,17 @@ type Envelope struct {
 	RecoveryCount uint32
 	// MapVersion is the sender's committed version. It accompanies RecordedIncarnation.
 	MapVersion *uint32
+	// Stream is nil unless the sender uses the stream protocol.
+	Stream *StreamPacket
 }
 
 // CountItems returns the number of per-pool messages in the envelope.
 func (envelope *Envelope) CountItems() int {
-	return len(envelope.Transfers) + len(envelope.Demands) + len(envelope.PoolNotices) +
+	recordCount := 0
+	if envelope.Stream != nil {
+		recordCount = envelope.Stream.RecordCount
+	}
+	return recordCount + len(envelope.Transfers) + len(envelope.Demands) + len(envelope.PoolNotices) +
 		len(envelope.LeaseRequests) + len(envelope.LeaseGrants) + len(envelope.LeaseAcks) + len(envelope.Handoffs) + len(envelope.Placements)
 }
 

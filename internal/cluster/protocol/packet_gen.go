@@ -360,8 +360,8 @@ func (z Direction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint32(o, uint32(z.From))
 	o = msgp.AppendUint32(o, uint32(z.To))
 	o = msgp.AppendUint64(o, z.Term)
@@ -446,6 +446,15 @@ func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendNil(o)
 	} else {
 		o = msgp.AppendUint32(o, *z.MapVersion)
+	}
+	if z.Stream == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Stream.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stream")
+			return
+		}
 	}
 	return
 }
@@ -850,6 +859,25 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Stream = nil
+		} else {
+			if z.Stream == nil {
+				z.Stream = new(StreamPacket)
+			}
+			bts, err = z.Stream.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stream")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -901,6 +929,11 @@ func (z *Envelope) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += msgp.Uint32Size
+	}
+	if z.Stream == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Stream.Msgsize()
 	}
 	return
 }

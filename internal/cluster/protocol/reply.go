@@ -5,7 +5,7 @@ import "slices"
 // RequiresReply reports whether a healthy receiver responds to the envelope, or a request waits until it does.
 // Only then does the lack of a response make the sender probe the receiver.
 func (envelope *Envelope) RequiresReply() bool {
-	return envelope.RequestsIncarnation || len(envelope.LeaseRequests) > 0 ||
+	return envelope.RequestsIncarnation || envelope.Stream != nil && envelope.Stream.NeedsReply || len(envelope.LeaseRequests) > 0 ||
 		slices.ContainsFunc(envelope.LeaseGrants, func(grant LeaseGrant) bool { return grant.RequestsAck }) ||
 		slices.ContainsFunc(envelope.Transfers, func(transfer Transfer) bool { return !transfer.IsReply }) ||
 		slices.ContainsFunc(envelope.Demands, func(demand Demand) bool { return demand.Waiting > 0 }) ||

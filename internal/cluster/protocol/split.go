@@ -19,10 +19,10 @@ func (packet *Packet) Split(maxBytes int, visit func(*Packet)) {
 	switch itemCount := packet.countElements(); {
 	case itemCount > 1:
 		cutPacket(&head, &tail, itemCount/2)
-	case len(packet.Envelopes) == 1 && packet.Envelopes[0].CountItems() > 1:
+	case len(packet.Envelopes) == 1 && packet.Envelopes[0].countElements() > 1:
 		envelope := packet.Envelopes[0]
 		head.Envelopes, tail.Envelopes = []Envelope{envelope}, []Envelope{envelope}
-		cutEnvelope(&head.Envelopes[0], &tail.Envelopes[0], envelope.CountItems()/2)
+		cutEnvelope(&head.Envelopes[0], &tail.Envelopes[0], envelope.countElements()/2)
 	default:
 		visit(packet)
 		return
@@ -34,6 +34,14 @@ func (packet *Packet) Split(maxBytes int, visit func(*Packet)) {
 func (packet *Packet) countElements() int {
 	return len(packet.Replication) + len(packet.LeaderNotices) + len(packet.LeaderQueries) + len(packet.StatusMessages) +
 		len(packet.Envelopes) + len(packet.Responses) + len(packet.Requests) + len(packet.CopyMessages)
+}
+
+// countElements counts a stream's packet as one, since its records cannot be cut.
+func (envelope *Envelope) countElements() int {
+	if envelope.Stream == nil {
+		return envelope.CountItems()
+	}
+	return envelope.CountItems() - envelope.Stream.RecordCount + 1
 }
 
 // cutPacket takes two copies of a packet. It leaves the first headCount elements in head, and the others in tail.
@@ -58,6 +66,7 @@ func cutEnvelope(head, tail *Envelope, headCount int) {
 	cutSlice(&head.LeaseAcks, &tail.LeaseAcks, &headCount)
 	cutSlice(&head.Handoffs, &tail.Handoffs, &headCount)
 	cutSlice(&head.Placements, &tail.Placements, &headCount)
+	head.Stream = nil // It is the last element.
 }
 
 // cutSlice subtracts the elements that it leaves in head from headCount.

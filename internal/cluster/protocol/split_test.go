@@ -18,6 +18,10 @@ import (
 // reflection, so a new field that Split omits fails the test. Retirements belongs to the header of every part.
 func collectItems(items map[string][]string, container reflect.Value, header string) (itemCount int) {
 	for field, value := range container.Fields() {
+		if stream, isStream := reflect.TypeAssert[*StreamPacket](value); isStream && stream != nil {
+			items[field.Name] = append(items[field.Name], fmt.Sprint(header, *stream))
+			itemCount++
+		}
 		for index := 0; value.Kind() == reflect.Slice && field.Name != "Retirements" && index < value.Len(); index++ {
 			if envelope, isEnvelope := reflect.TypeAssert[Envelope](value.Index(index)); isEnvelope {
 				itemCount += collectItems(items, value.Index(index), fmt.Sprint(envelope.From, envelope.To, envelope.Term))

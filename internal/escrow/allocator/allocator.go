@@ -101,14 +101,15 @@ func New(now Time, config Config) (*Allocator, error) {
 	allocator.decider = &decider{leader: leader, lifecycle: allocator.lifecycle, holdLimit: maxOpenHolds}
 	allocator.sales = &saleController{leader: leader, decider: allocator.decider}
 	allocator.releaser = &releaser{leader: leader, decider: allocator.decider}
-	allocator.raiser = &limitRaiser{leader: leader, decider: allocator.decider, releaser: allocator.releaser}
+	allocator.raiser = &limitRaiser{leader: leader, decider: allocator.decider}
 	allocator.editor = &grantEditor{leader: leader, releaser: allocator.releaser}
 	allocator.expiries = &expiryScheduler{leader: leader, editor: allocator.editor}
 	allocator.settler = &settler{inheritor: &inheritor{leader: leader}, releaser: allocator.releaser, sales: allocator.sales}
+	allocator.core = newActiveCore(allocator)
 	loaded.SetTime(now.WallMillis)
 	allocator.adoptRecoveries()
 	allocator.startRegistration()
-	allocator.releaser.resumeReleases()
+	allocator.core.resumeReturns()
 	return allocator, allocator.err
 }
 
@@ -125,9 +126,7 @@ func (allocator *Allocator) Advance(now Time) error {
 		allocator.expiries.sweepHolds()
 		allocator.expiries.saveClock()
 		allocator.freeDuePools()
-		allocator.pools.touchPoolsAwaitingCommit()
-		allocator.pools.resumePools()
-		allocator.advancePools()
+		allocator.core.advance()
 		allocator.calls.reportParkedCalls()
 	}
 	if allocator.err != nil {
@@ -138,7 +137,7 @@ func (allocator *Allocator) Advance(now Time) error {
 	return nil
 }
 
-func (allocator *Allocator) advancePools() {
+func (allocator *Allocator) advancePools(advancePool func(*pool)) {
 	for count := 0; count < maxPoolsPerAdvance && allocator.outbox.hasRoom(maxPeerBacklog); count++ {
 		pool, isDue := allocator.pools.poolTimers.PopDue(allocator.now.Monotonic)
 		if !isDue {
@@ -150,15 +149,20 @@ func (allocator *Allocator) advancePools() {
 	for len(allocator.pools.touchedPools) > 0 || len(allocator.calls.resumedCalls) > 0 {
 		allocator.dispatchResumedCalls()
 		for index := 0; index < len(allocator.pools.touchedPools); index++ { //nolint:intrange // A cart touches its other pools, which extends the slice.
-			if index%prefetchGroupSize == 0 {
+			if index%prefetchGroupSize == 0 && !usesStreams {
 				prefetchPools(allocator.pools.touchedPools[index:])
 			}
 			pool := allocator.pools.touchedPools[index]
-			allocator.advancePool(pool)
+			advancePool(pool)
 			pool.isTouched = false
 		}
 		allocator.pools.touchedPools = allocator.pools.touchedPools[:0]
 	}
+}
+
+// advancePoolCalls advances the calls that wait for other shards to learn of a change of the pool. It returns the next deadline.
+func (allocator *Allocator) advancePoolCalls(pool *pool) time.Duration {
+	return min(allocator.lifecycle.advanceCreation(pool), allocator.sales.advanceSale(pool), allocator.raiser.advanceDecreasePoll(pool))
 }
 
 func (allocator *Allocator) dispatchResumedCalls() {
@@ -179,7 +183,7 @@ func (allocator *Allocator) GetNextDeadline() time.Duration {
 		return deadline.Never
 	}
 	return min(allocator.pools.poolTimers.GetEarliest(), allocator.expiries.getExpiryDeadline(), allocator.expiries.getSweepDeadline(),
-		allocator.expiries.getClockSaveDeadline(), allocator.getRetentionDeadline(), allocator.pools.nextResumptionAt)
+		allocator.expiries.getClockSaveDeadline(), allocator.getRetentionDeadline(), allocator.pools.nextResumptionAt, allocator.core.getNextDeadline())
 }
 
 // Stop sends every caller without a response to the next leader, which finds out what was committed.
@@ -188,40 +192,6 @@ func (allocator *Allocator) Stop() {
 	allocator.outbox.redirectAll()
 	allocator.calls.redirectParkedCalls()
 	allocator.loader.redirectCalls()
-}
-
-// advancePool runs a pool's state machines in the order that wastes least: local requests use units
-// before peers get them, and releases use slack before a new lease removes it.
-func (allocator *Allocator) advancePool(pool *pool) {
-	wakeAt := allocator.expiries.resumeExpiries(pool)
-	allocator.releaser.rerouteHandoffs(pool)
-	for isProgressing := true; isProgressing && pool.hasWaitingRequests() && !pool.rights.Account.IsDeleted(); {
-		isProgressing = allocator.decider.grantWaiters(pool) || allocator.releaser.applyDecrements(pool)
-	}
-	if pool.rights.Account.IsDeleted() {
-		wakeAt = min(wakeAt, allocator.advanceDeletedPool(pool))
-	} else {
-		wakeAt = min(wakeAt, allocator.advanceLivePool(pool))
-	}
-	if wakeAt = min(wakeAt, allocator.decider.dequeueCarts(pool)); wakeAt != pool.wakeAt {
-		pool.wakeAt = wakeAt
-		allocator.pools.poolTimers.Set(pool, wakeAt)
-	}
-	if wakeAt == deadline.Never && (pool.rights.Account == nil || pool.rights.Account.IsDeleted()) && pool.proof == nil && !pool.isAwaitingCommit {
-		delete(allocator.pools.byName, pool.name)
-	}
-}
-
-// advanceLivePool returns the next deadline.
-func (allocator *Allocator) advanceLivePool(pool *pool) time.Duration {
-	allocator.reporter.recordActivity(pool)
-	now, wakeAt := allocator.now.Monotonic, min(allocator.releaser.advanceDecrements(pool), allocator.releaser.repeatDetachedHandoffs(pool))
-	allocator.releaser.reserveWaiters(pool)
-	unitNeed, proofNeed, waiterWakeAt := allocator.decider.resolveWaiters(pool)
-	wakeAt = min(wakeAt, waiterWakeAt, pool.rights.Advance(now, unitNeed, pool.proof.GetRebalancingHints(now)))
-	allocator.pools.placeAncestors(pool)
-	return min(wakeAt, allocator.lifecycle.advanceCreation(pool), allocator.sales.advanceSale(pool), allocator.raiser.advanceDecreasePoll(pool),
-		allocator.releaser.requestOverdraft(pool), allocator.pools.advanceProof(pool, proofNeed))
 }
 
 // GetFreeUnits returns the units of pool that this shard could grant now.

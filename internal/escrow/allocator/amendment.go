@@ -60,7 +60,7 @@ func (editor *grantEditor) startAmendment(current *call, record *ledger.Record) 
 	}
 	// The removals cannot be rejected later, because the additions may be the match of a release.
 	for _, removal := range plan.ListRemovals() {
-		if !editor.releaser.admitItemReturn(current, editor.pools.touchPool(removal.Pool), removal.Quantity) {
+		if !editor.core.admitRemoval(current, editor.pools.touchPool(removal.Pool), removal.Quantity) {
 			return
 		}
 	}
@@ -68,17 +68,14 @@ func (editor *grantEditor) startAmendment(current *call, record *ledger.Record) 
 	if record.State == protocol.StateHeld {
 		current.amendment.expiresAt = editor.now.Monotonic + editor.getTimeToExpiry(record)
 	}
-	editor.releaser.decider.acquireCart(current, plan.ListAdditions())
+	editor.core.acquireUnits(current)
 }
 
 func (editor *grantEditor) applyAmendment(current *call, plan *ledger.Amendment) {
-	for _, addition := range plan.ListAdditions() {
-		editor.pools.touchPool(addition.Pool).rights.RecordDemand(editor.now.Monotonic, addition.Quantity)
-	}
 	if result := editor.ledger.Amend(&current.request, plan); len(plan.ListRemovals()) == 0 {
 		editor.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Grant: result})
-	} else if !editor.releaser.returnToOperator(current, &plan.Record, 0) {
-		editor.releaser.startItemReturns(current, &plan.Record, 0)
+	} else {
+		editor.releaser.releaseUnits(current, &plan.Record, 0)
 	}
 }
 

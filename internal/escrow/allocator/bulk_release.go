@@ -28,7 +28,7 @@ func (pool *pool) planBulkRelease(now time.Duration, itemCount int) {
 	if itemCount < minBulkItemCount {
 		return
 	}
-	if count := pool.rights.Account.GetCount(); pool.bulkRelease == nil || count-pool.neededSlack < pool.bulkRelease.minCount {
+	if count := pool.account.GetCount(); pool.bulkRelease == nil || count-pool.neededSlack < pool.bulkRelease.minCount {
 		pool.bulkRelease = &bulkRelease{minCount: count - bulkSlackFactor*pool.neededSlack}
 	}
 	pool.extendBulkRelease(now)
@@ -46,5 +46,5 @@ func (pool *pool) advanceBulkRelease(now time.Duration) (slack int64, wakeAt tim
 		pool.bulkRelease = nil
 		return pool.neededSlack, deadline.Never
 	}
-	return max(pool.neededSlack, pool.rights.Account.GetCount()-pool.bulkRelease.minCount), pool.bulkRelease.endsAt
+	return max(pool.neededSlack, pool.account.GetCount()-pool.bulkRelease.minCount), pool.bulkRelease.endsAt
 }

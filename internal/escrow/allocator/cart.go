@@ -63,7 +63,7 @@ func (cart *cart) isContended(now, age time.Duration) bool {
 
 // acquireCart decides a call that needs the units of several pools, or makes it wait.
 func (decider *decider) acquireCart(current *call, needed []protocol.Item) {
-	now, items := decider.now.Monotonic, make([]cartItem, 0, protocol.MaxCartItems)
+	items := make([]cartItem, 0, protocol.MaxCartItems)
 	for _, item := range needed {
 		pool := decider.pools.touchPool(item.Pool)
 		if decider.isAbsent(pool) {
@@ -77,7 +77,7 @@ func (decider *decider) acquireCart(current *call, needed []protocol.Item) {
 		items = append(items, cartItem{pool: pool, units: item.Quantity})
 	}
 	for _, item := range items {
-		item.pool.rights.RecordAttempt(now)
+		decider.recordAttempt(item.pool)
 	}
 	if index := slices.IndexFunc(items, func(item cartItem) bool { return decider.isClosed(item.pool, current.getChannel()) }); index >= 0 {
 		decider.rejectAsClosed(items[index].pool, current)
@@ -97,8 +97,20 @@ func (decider *decider) acquireCart(current *call, needed []protocol.Item) {
 
 // recordCartDemand counts a cart once it is granted.
 func (decider *decider) recordCartDemand(record *ledger.Record) {
+	if usesStreams {
+		return
+	}
 	for item := range record.RangeItems {
 		decider.pools.touchPool(item.Pool).rights.RecordDemand(decider.now.Monotonic, item.Remaining)
+	}
+}
+
+func (decider *decider) recordAmendmentDemand(amended *amendment) {
+	if usesStreams {
+		return
+	}
+	for _, addition := range amended.ListAdditions() {
+		decider.pools.touchPool(addition.Pool).rights.RecordDemand(decider.now.Monotonic, addition.Quantity)
 	}
 }
 
@@ -115,7 +127,7 @@ func (decider *decider) parkCart(slotOwner *pool, current *call, items []cartIte
 	parked.cart = &cart{items: append([]cartItem(nil), items...)} // slices.Clone would move the items of every cart to the heap.
 	for index, item := range items {
 		decider.pools.getProof(item.pool)
-		parked.cart.items[index].isObtainable = item.pool.rights.Account != nil && !item.pool.rights.IsOversized(item.units)
+		parked.cart.items[index].isObtainable = item.pool.account != nil && !item.pool.rights.IsOversized(item.units)
 		parked.cart.items[index].waiter = decider.addWaiter(item.pool, parked, index)
 	}
 	return parked
@@ -132,7 +144,7 @@ func (decider *decider) setObtainable(waiter *waiter, isObtainable bool) {
 // instead be demanded from other shards.
 func (cart *cart) gatherItem(itemIndex int, need *broker.Need) (isDemanded bool) {
 	item := &cart.items[itemIndex]
-	isCovered := item.units <= item.pool.rights.Account.GetFree()-need.CoveredUnits && !item.isShort()
+	isCovered := item.units <= item.pool.account.GetFree()-need.CoveredUnits && !item.isShort()
 	if item.wasCovered = item.wasCovered || isCovered; !cart.isObtainable() {
 		return !item.wasCovered && !item.pool.rights.IsOversized(item.units)
 	}

@@ -43,7 +43,7 @@ func (releaser *releaser) planItemDecrements(request *protocol.Request, cart *ca
 }
 
 func (releaser *releaser) mustItemWait(current *call, pool *pool, units int64) bool {
-	return !pool.rights.Account.IsDeleted() && !releaser.fitsInSlack(pool, units, current.request.Operation)
+	return !pool.account.IsDeleted() && !releaser.fitsInSlack(pool, units, current.request.Operation)
 }
 
 // admitItemReturn rejects the call and returns false if units would have to wait in pool, and find no slot.
@@ -83,7 +83,7 @@ func (releaser *releaser) startItemReturns(owner *call, record *ledger.Record, u
 		switch decrements[index].call = owner; {
 		case releaser.mustItemWait(owner, pool, decrements[index].units):
 			releaser.addDecrement(pool, decrements[index])
-		case pool.rights.Account.IsDeleted():
+		case pool.account.IsDeleted():
 			releaser.applyToRecordOnly(pool, decrements[index])
 		default:
 			releaser.applyDecrement(pool, decrements[index], owner)
@@ -96,7 +96,7 @@ func (releaser *releaser) returnItem(pool *pool, decrement *decrement) {
 	releaser.removeWaitingItem(pool, decrement)
 	cart.hasEffect = true
 	if cart.pendingUnits -= decrement.units; cart.pendingUnits > 0 {
-		pool.rights.Account.ReleaseItem(owner.request.ID, &cart.record, ledger.ReturnEventTypes[owner.request.Operation], cart.record.GetChangeID(&owner.request))
+		pool.account.ReleaseItem(owner.request.ID, &cart.record, ledger.ReturnEventTypes[owner.request.Operation], cart.record.GetChangeID(&owner.request))
 		return
 	}
 	returnUnits(pool, &owner.request, &cart.record, decrement.units)

@@ -21,11 +21,11 @@ const (
 func (reporter *reporter) recordActivity(pool *pool) {
 	now := reporter.now.Monotonic
 	switch {
-	case pool.isRateTracked || !pool.rights.HasRecentAttempt(now):
-	case pool.rights.Account != nil:
+	case pool.isRateTracked || !pool.reportedAttempts.IsRecent(now):
+	case pool.account != nil:
 		pool.isRateTracked = true
 		reporter.ledger.RecordChange(pool.name)
-	case pool.proof != nil && pool.proof.IsExhausted(now): // A pool that does not exist has no bound, and must get no row.
+	case pool.leasePool != nil && pool.proof != nil && pool.proof.IsExhausted(now): // A pool that does not exist has no bound, and must get no row.
 		// A snapshot omits a pool without an account, so its row must be due even if no reader has started yet.
 		pool.isRateTracked = true
 		reporter.decayingPools.Set(pool.name, now)
@@ -60,7 +60,7 @@ func (reporter *reporter) proveLeadership() (age time.Duration) {
 		return 0
 	}
 	provenAt, isProven := reporter.Log.GetHeartbeatQuorumTime()
-	if age = reporter.now.Monotonic - provenAt; isProven && age <= maxHeartbeatAge && !reporter.leases.PrecedesSuspend(provenAt) && !reporter.outbox.needsBatch() {
+	if age = reporter.now.Monotonic - provenAt; isProven && age <= maxHeartbeatAge && !reporter.core.precedesSuspend(provenAt) && !reporter.outbox.needsBatch() {
 		return age + time.Millisecond
 	}
 	reporter.outbox.RequireNewEntry()
@@ -120,7 +120,7 @@ func (reporter *reporter) trackAttemptRate(name string) float32 {
 	if pool == nil {
 		return 0
 	}
-	attemptRate := pool.rights.SampleAttemptRate(reporter.now.Monotonic, decayInterval)
+	attemptRate := pool.reportedAttempts.SampleRate(reporter.now.Monotonic, decayInterval)
 	if pool.isRateTracked = attemptRate >= minAttemptRate; !pool.isRateTracked {
 		return 0
 	}

@@ -68,7 +68,7 @@ func (decider *decider) listOptions(current *call, isNew bool) (options []option
 	var evaluations [protocol.MaxPoolLevels]poolEvaluation
 	for index, item := range current.request.Cart.Items {
 		row := decider.pools.getPool(item.Pool)
-		ancestors := row.rights.Account.GetAncestors()
+		ancestors := row.account.GetAncestors()
 		next := option{lineage: append(make([]*pool, 0, 1+len(ancestors)), row), freeUnits: item.Quantity, reachableUnits: item.Quantity}
 		for _, ancestor := range ancestors {
 			next.lineage = append(next.lineage, decider.pools.getPool(ancestor))
@@ -190,7 +190,7 @@ func (decider *decider) recordChoiceAttempt(current *call, options []option, sel
 				continue
 			}
 			countedPools = append(countedPools, pool)
-			pool.rights.RecordOption(decider.now.Monotonic)
+			decider.recordOption(pool)
 			if quantity := current.request.Cart.Items[0].Quantity; pool.getSpareUnits() < quantity {
 				decider.pools.getProof(pool).RecordShortage(decider.now.Monotonic, quantity)
 			}
@@ -205,9 +205,9 @@ func (calls *callTable) reportChoice(current *call, code protocol.Code) {
 		name = current.choice.selected.Pool
 	}
 	option := calls.pools.touchPool(name)
-	option.rights.RecordReportedAttempt(calls.now.Monotonic)
-	for _, ancestor := range option.rights.Account.GetAncestors() {
-		calls.pools.touchPool(ancestor).rights.RecordReportedAttempt(calls.now.Monotonic)
+	option.reportedAttempts.Record(calls.now.Monotonic)
+	for _, ancestor := range option.account.GetAncestors() {
+		calls.pools.touchPool(ancestor).reportedAttempts.Record(calls.now.Monotonic)
 	}
 }
 

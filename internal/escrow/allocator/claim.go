@@ -52,12 +52,12 @@ func (decider *decider) grantWaiters(pool *pool) bool {
 // grantBeforeYielding gives the units that are about to follow another shard's claim to the starving requests that they cover.
 // That claim is half a round trip old, and often decided.
 func (decider *decider) grantBeforeYielding(pool *pool) {
-	if len(pool.waiters) == 0 || pool.rights.Account.GetFree() == 0 || !pool.rights.IsYielding(pool.waiters[0].rank) {
+	if len(pool.waiters) == 0 || pool.account.GetFree() == 0 || !pool.rights.IsYielding(pool.waiters[0].rank) {
 		return
 	}
 	for _, waiter := range pool.waiters {
 		isStarving := decider.now.Monotonic-waiter.arrivedAt >= timing.StarvationTime
-		if isStarving && waiter.isParked && waiter.cart == nil && waiter.getUnits() <= pool.rights.Account.GetFree() {
+		if isStarving && waiter.isParked && waiter.cart == nil && waiter.getUnits() <= pool.account.GetFree() {
 			decider.consumeUnits(pool, waiter.call)
 		}
 	}

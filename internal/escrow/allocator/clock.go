@@ -25,8 +25,7 @@ func (leader *leader) setTime(now Time) {
 	leader.now = now
 	leader.ledger.SetTime(now.WallMillis)
 	leader.ledger.SetClock(ledger.ClockRow{Time: leader.getShardTime(), Term: leader.Log.GetTerm(), TermStartedAt: leader.termStartedAt})
-	leader.leases.ObserveClocks(now.Monotonic, now.WallMillis)
-	leader.tree.BeginStep()
+	leader.core.setTime()
 }
 
 func (leader *leader) getShardTime() time.Duration {

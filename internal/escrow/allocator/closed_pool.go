@@ -9,10 +9,10 @@ import (
 )
 
 func (pool *pool) getSaleStatus() protocol.SaleStatus {
-	if pool.rights.Account == nil {
+	if pool.account == nil && pool.leasePool != nil {
 		return pool.originSale
 	}
-	return pool.rights.Account.GetSale().GetStatus()
+	return pool.account.GetSale().GetStatus()
 }
 
 func (decider *decider) isClosed(pool *pool, channel string) bool {
@@ -41,7 +41,7 @@ func (decider *decider) closeDueWindows() {
 		if !isDue {
 			return
 		}
-		decider.rejectWaitersIfClosed(decider.pools.touchPool(name))
+		decider.core.reviewSale(decider.pools.touchPool(name))
 	}
 }
 

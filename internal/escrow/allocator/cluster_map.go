@@ -12,7 +12,8 @@ const mapArbiter topology.ShardID = 0
 // SetCluster adopts a successor of Config.Cluster, and a later Config.ServingMapVersion.
 func (leader *leader) SetCluster(cluster *topology.Cluster, servingMapVersion uint32) {
 	leader.Cluster, leader.ServingMapVersion = cluster, servingMapVersion
-	leader.tree.Cluster = leader.getServingCluster()
+	leader.servingCluster = leader.getServingCluster()
+	leader.core.setCluster()
 }
 
 // getServingCluster omits the shards that are not known to serve, since rights sent there would be stranded.

@@ -20,13 +20,13 @@ type countPoll struct {
 
 // getSpareCount returns the units of further releases that this broker's count can cover.
 func (releaser *releaser) getSpareCount(pool *pool) int64 {
-	if pool.rights.Account == nil || pool.rights.Account.IsDeleted() {
+	if pool.account == nil || pool.account.IsDeleted() {
 		return 0
 	}
 	if releaser.mayOverdraw(pool) {
 		return protocol.MaxUnits
 	}
-	spareCount := pool.rights.Account.GetCount()
+	spareCount := pool.account.GetCount()
 	for _, current := range pool.decrements {
 		if current.stage != stageHandedOff && current.units <= spareCount {
 			spareCount -= current.units

@@ -13,9 +13,10 @@ const (
 // PrefetchPool prepares the decision of a grant, which should follow within a few dozen calls.
 func (allocator *Allocator) PrefetchPool(name string) {
 	if pool := allocator.pools.byName[name]; pool != nil {
-		cpucache.LoadObject(&pool.rights)
-		cpucache.LoadObject(&pool.isTouched)
-		cpucache.LoadObject(allocator.ledger.GetPool(name))
+		cpucache.LoadObject(pool)
+		cpucache.LoadObject(pool.leasePool)
+		cpucache.LoadObject(pool.units)
+		cpucache.LoadObject(pool.account)
 	}
 }
 

@@ -53,34 +53,13 @@ func (decider *decider) decideNewID(current *call) {
 		decider.completeDecision(current, &record, false)
 		return
 	}
-	if request.IsChoice() {
-		decider.acquireChoice(current)
-		return
-	}
-	if request.Cart != nil {
-		decider.acquireCart(current, decider.ledger.ListNeededUnits(request.Cart.Items))
-		return
-	}
-	pool := decider.pools.touchPool(request.Pool)
 	switch {
-	case request.Operation == protocol.OperationGrant && pool.rights.Account.HasParent():
-		decider.acquireCart(current, decider.ledger.ListNeededUnits(request.ListItems()))
-	case decider.isAbsent(pool):
+	case !current.isRaise():
+		decider.core.acquireUnits(current)
+	case decider.isAbsent(decider.pools.touchPool(request.Pool)):
 		decider.calls.completeWithCode(current, protocol.CodePoolNotFound)
-	case current.isRaise():
-		decider.claimID(current)
-	case request.TTLMillis > 0 && !decider.hasRoomForHold(pool):
-		decider.calls.completeWithCode(current, protocol.CodeOverloaded)
 	default:
-		if request.Operation == protocol.OperationGrant {
-			pool.rights.RecordAttempt(decider.now.Monotonic)
-			if decider.isClosed(pool, request.Channel) {
-				decider.rejectAsClosed(pool, current)
-				return
-			}
-			pool.rights.RecordDemand(decider.now.Monotonic, request.Quantity)
-		}
-		decider.acquireUnits(pool, current)
+		decider.claimID(current)
 	}
 }
 
@@ -90,7 +69,7 @@ func (decider *decider) areAllPoolsDeleted(request *protocol.Request) bool {
 
 // isAbsent reports whether this shard knows that the pool does not exist.
 func (decider *decider) isAbsent(pool *pool) bool {
-	return pool.rights.Account.IsDeleted() || (pool.rights.Account == nil && decider.isOrigin(pool))
+	return pool.account.IsDeleted() || (pool.account == nil && decider.isOrigin(pool))
 }
 
 func (decider *decider) replayDecision(current *call, record *ledger.Record) {
@@ -148,6 +127,7 @@ func (decider *decider) refuseIfSoldOut(pool *pool, current *call, units int64, 
 // grantUnits takes the units of a grant from account, or those of a cart from all its pools.
 func (decider *decider) grantUnits(account *ledger.Pool, current *call) {
 	if current.amendment != nil {
+		decider.recordAmendmentDemand(current.amendment)
 		current.amendment.apply(decider.calls.detachCall(current), current.amendment.Amendment)
 		return
 	}
@@ -168,12 +148,10 @@ func (decider *decider) grantUnits(account *ledger.Pool, current *call) {
 func (decider *decider) consumeUnits(pool *pool, current *call) {
 	switch current.request.Operation {
 	case protocol.OperationGrant, protocol.OperationAmend:
-		decider.grantUnits(pool.rights.Account, current)
+		decider.grantUnits(pool.account, current)
 	case protocol.OperationAdjust:
 		pool.rights.DecreaseLimit(current.getUnits())
-		record := ledger.NewRecord(&current.request)
-		decider.ledger.SaveDecrease(current.request.ID, &record)
-		decider.completeDecision(current, &record, false)
+		decider.saveDecrease(current)
 	default:
 		failpoint.Count("unforced_deletion_acquired_all_units")
 		decider.lifecycle.decideDeletion(pool, current, protocol.CodeOK)
@@ -187,13 +165,19 @@ func (decider *decider) refuse(pool *pool, current *call, units int64) {
 		decider.lifecycle.decideDeletion(pool, current, protocol.CodePoolInUse)
 	case current.choice != nil:
 		decider.restartChoice(current)
-	case request.Operation == protocol.OperationAdjust, request.Cart == nil && request.Pool == pool.name && !pool.rights.Account.HasParent() && !pool.isKnownAsChild:
+	case request.Operation == protocol.OperationAdjust, request.Cart == nil && request.Pool == pool.name && !pool.account.HasParent() && !pool.isKnownAsChild:
 		decider.saveSoldOut(current, "")
 	default:
 		// A cart that one pool has refused is no demand for its others, whose rights would leave other sites for no sale.
 		pool.rights.RecordDemand(decider.now.Monotonic, units)
 		decider.saveSoldOut(current, pool.name)
 	}
+}
+
+func (decider *decider) saveDecrease(current *call) {
+	record := ledger.NewRecord(&current.request)
+	decider.ledger.SaveDecrease(current.request.ID, &record)
+	decider.completeDecision(current, &record, false)
 }
 
 func (decider *decider) saveSoldOut(current *call, shortPool string) {
@@ -220,13 +204,6 @@ func (decider *decider) completeDecision(current *call, record *ledger.Record, i
 		response.GrantState = record.State
 	}
 	decider.calls.completeCall(current, &response)
-}
-
-func (decider *decider) getRouting(current *call) protocol.Routing {
-	if pool := decider.pools.byName[current.request.Pool]; pool != nil && current.request.Operation == protocol.OperationGrant {
-		return pool.rights.GetRouting(decider.now.Monotonic)
-	}
-	return protocol.Routing{}
 }
 
 func getOutcomeCode(outcome protocol.Outcome) protocol.Code {

@@ -21,7 +21,7 @@ type decreasePoll struct {
 
 // getMinLimit returns, at the origin, a number that the true limit has reached during a call.
 func (pool *pool) getMinLimit(current *call) int64 {
-	account, poll := pool.rights.Account, pool.decreasePoll
+	account, poll := pool.account, pool.decreasePoll
 	if poll != nil && poll.isFinished() && poll.limitVersion == account.GetRow().LimitVersion && current.arrivedAt <= poll.startedAt {
 		return account.GetKnownLimit()
 	}
@@ -32,7 +32,7 @@ func (pool *pool) getMinLimit(current *call) int64 {
 func (raiser *limitRaiser) awaitDecreasePoll(pool *pool, current *call) {
 	if now := raiser.now.Monotonic; pool.decreasePoll == nil || pool.decreasePoll.owner == nil {
 		pool.decreasePoll = &decreasePoll{
-			broadcast: raiser.newBroadcast(), startedAt: now, limitVersion: pool.rights.Account.GetRow().LimitVersion,
+			broadcast: raiser.newBroadcast(), startedAt: now, limitVersion: pool.account.GetRow().LimitVersion,
 			owner: raiser.calls.parkWithoutLimit(pool, &call{isInternal: true, arrivedAt: now}),
 		}
 	}
@@ -41,7 +41,7 @@ func (raiser *limitRaiser) awaitDecreasePoll(pool *pool, current *call) {
 
 // advanceDecreasePoll returns the next deadline.
 func (raiser *limitRaiser) advanceDecreasePoll(pool *pool) time.Duration {
-	account, poll := pool.rights.Account, pool.decreasePoll
+	account, poll := pool.account, pool.decreasePoll
 	if poll == nil || poll.owner == nil {
 		return deadline.Never
 	}
@@ -58,7 +58,7 @@ func (raiser *limitRaiser) advanceDecreasePoll(pool *pool) time.Duration {
 
 // handleDecreaseQuery sends no reply while the shard has unconfirmed decreases. Its link announces those.
 func (raiser *limitRaiser) handleDecreaseQuery(pool *pool, origin topology.ShardID, notice protocol.PoolNotice) {
-	if totals := pool.rights.Account.GetTotals(origin); totals.DecreasesConfirmed == totals.DecreasesSent {
+	if totals := pool.account.GetTotals(origin); totals.DecreasesConfirmed == totals.DecreasesSent {
 		notice.Kind = protocol.PoolNoticeDecreasesConfirmed
 		raiser.outbox.RequireNewEntry()
 		raiser.sendPoolNotice(origin, notice)

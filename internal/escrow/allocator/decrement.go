@@ -110,16 +110,11 @@ func (releaser *releaser) getMinCount(pool *pool) int64 {
 	return max(minCount, 0)
 }
 
-// releaseUnits starts a release, cancel or expiry of a grant that is homed at this shard.
+// releaseUnits starts a release, cancel or expiry of a grant that is homed at this shard, or the removals of an amendment.
 func (releaser *releaser) releaseUnits(current *call, record *ledger.Record, units int64) {
-	if releaser.returnToOperator(current, record, units) {
-		return
+	if !releaser.returnToOperator(current, record, units) {
+		releaser.core.returnUnits(current, record, units)
 	}
-	if record.IsCart() {
-		releaser.releaseItems(current, record, units)
-		return
-	}
-	releaser.startDecrement(releaser.pools.touchPool(record.Pool), &decrement{units: units, record: *record}, current)
 }
 
 // returnToOperator reports whether it has completed the call, because its units may belong to a lost order.
@@ -148,7 +143,7 @@ func (releaser *releaser) fitsInSlack(pool *pool, units int64, operation protoco
 	if operation == protocol.OperationIncreaseLimit && pool.proof.AreRaisesPaused(releaser.now.Monotonic) || releaser.isSlackPaused(pool) {
 		return false
 	}
-	return units <= pool.rights.Account.GetCount()-releaser.getMinCount(pool)-pool.neededSlack
+	return units <= pool.account.GetCount()-releaser.getMinCount(pool)-pool.neededSlack
 }
 
 // isSlackPaused reports whether a pause also postpones the releases that the slack covers. On slow links each arrival of units would
@@ -202,7 +197,7 @@ func (releaser *releaser) applyDecrement(pool *pool, decrement *decrement, curre
 func (releaser *releaser) applyToRecordOnly(pool *pool, decrement *decrement) {
 	releaser.applyDecrement(pool, decrement, decrement.call)
 	if !failpoint.IsEnabled("home_frees_units_too") {
-		pool.rights.Account.RestoreCounters(decrement.units)
+		pool.account.RestoreCounters(decrement.units)
 	}
 }
 
@@ -210,7 +205,7 @@ func returnUnits(pool *pool, request *protocol.Request, record *ledger.Record, u
 	if request.Operation == protocol.OperationCancel {
 		record.HasCancelResult, record.IsCancelled = true, true
 	}
-	pool.rights.Account.Release(request.ID, record, units, ledger.ReturnEventTypes[request.Operation], record.GetChangeID(request))
+	pool.account.Release(request.ID, record, units, ledger.ReturnEventTypes[request.Operation], record.GetChangeID(request))
 }
 
 // completeReturn responds to a release, cancel, expiry or amendment that has returned all its units.

@@ -66,18 +66,18 @@ func (releaser *releaser) isCutOff(pool *pool, target topology.ShardID) bool {
 // applyCountOnly completes a release whose handoff stays unanswered, with this shard's own count.
 func (releaser *releaser) applyCountOnly(pool *pool, current *decrement) {
 	failpoint.Count("count_only_release_at_home")
-	pool.rights.Account.LowerCount(current.units)
+	pool.account.LowerCount(current.units)
 	releaser.detachHandoff(pool, current.handoff)
 	releaser.finishHandedOffRelease(pool, current)
 }
 
 func (releaser *releaser) detachHandoff(pool *pool, row *ledger.HandoffRow) {
-	pool.addDetachedHandoff(pool.rights.Account.DetachHandoff(row))
+	pool.addDetachedHandoff(pool.account.DetachHandoff(row))
 }
 
 func (pool *pool) addDetachedHandoff(row ledger.HandoffRow) {
 	if row.HasRetiredTarget() {
-		pool.rights.Account.QuarantineHandoff(&row)
+		pool.account.QuarantineHandoff(&row)
 	} else {
 		pool.detachedHandoffs = append(pool.detachedHandoffs, &detachedHandoff{row: row})
 	}
@@ -89,8 +89,8 @@ func (releaser *releaser) settleDetachedHandoff(pool *pool, response *protocol.H
 		return
 	}
 	pool.countHandoff(&pool.detachedHandoffs[index].row, response)
-	pool.rights.Account.SettleHandoff(&pool.detachedHandoffs[index].row, response.Kind == protocol.HandoffApplied)
-	pool.rights.Account.SettledAt = releaser.now.Monotonic
+	pool.account.SettleHandoff(&pool.detachedHandoffs[index].row, response.Kind == protocol.HandoffApplied)
+	pool.account.SettledAt = releaser.now.Monotonic
 	pool.detachedHandoffs = slices.Delete(pool.detachedHandoffs, index, index+1)
 }
 

@@ -71,7 +71,7 @@ func (releaser *releaser) repeatHandoff(pool *pool, row *ledger.HandoffRow, time
 	if timer.GetDueTime(now, timing.RetryInterval, releaser.outbox, target) <= now && releaser.outbox.IsReachable(target) {
 		timer.RecordSend(now, targetTerm)
 		message.Pool, message.ID, message.Units, message.IsCountOnly = row.Pool, row.ID, row.Units, row.IsCountOnly()
-		message.CreatedLimit, message.Sale = pool.rights.Account.GetCreatedLimit(), pool.rights.Account.GetSaleForPeer(target)
+		message.CreatedLimit, message.Sale = pool.account.GetCreatedLimit(), pool.account.GetSaleForPeer(target)
 		releaser.sendHandoff(target, message)
 	}
 }
@@ -120,10 +120,10 @@ func (releaser *releaser) handleHandoff(from topology.ShardID, message *protocol
 }
 
 func (releaser *releaser) applyHandoff(pool *pool, current *decrement) {
-	pool.rights.Account.ApplyHandoff(current.call.request.ID, current.units, current.isCountOnly())
-	pool.rights.Account.CountHandoff(current.foreign.home, -current.units, current.isCountOnly())
+	pool.account.ApplyHandoff(current.call.request.ID, current.units, current.isCountOnly())
+	pool.account.CountHandoff(current.foreign.home, -current.units, current.isCountOnly())
 	if home := current.foreign.home; !releaser.isInOwnSite(home) {
-		pool.rights.Account.SetLender(home)
+		pool.account.SetLender(home)
 	}
 	releaser.respondToHandoff(current.foreign, protocol.HandoffApplied, 0)
 	releaser.calls.completeWithCode(current.call, protocol.CodeOK)
@@ -168,7 +168,7 @@ func (pool *pool) countHandoff(row *ledger.HandoffRow, response *protocol.Handof
 		target = ledger.UnknownPeer
 	}
 	if response.Kind == protocol.HandoffApplied {
-		pool.rights.Account.CountHandoff(target, row.Units, row.IsCountOnly())
+		pool.account.CountHandoff(target, row.Units, row.IsCountOnly())
 	}
 }
 
@@ -215,7 +215,7 @@ func (releaser *releaser) handOffShortfall(pool *pool, current *decrement) time.
 	origin := releaser.Cluster.GetOrigin(pool.name)
 	target := origin
 	releaser.recordOverdraftNeed(pool)
-	switch lender, hasLender := pool.rights.Account.GetLender(); {
+	switch lender, hasLender := pool.account.GetLender(); {
 	case !pool.rights.IsPrimary():
 		target = pool.rights.GetPrimary()
 	case hasLender && releaser.Cluster.HasShard(lender) && !releaser.isInOwnSite(lender) && (current.foreign == nil || releaser.isInOwnSite(current.foreign.home)):

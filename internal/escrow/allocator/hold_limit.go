@@ -11,6 +11,6 @@ const (
 
 // hasRoomForHold must be true for every pool of a cart.
 func (decider *decider) hasRoomForHold(pool *pool) bool {
-	holdCount, account := decider.ledger.CountHolds(), pool.rights.Account
+	holdCount, account := decider.ledger.CountHolds(), pool.account
 	return holdCount < decider.holdLimit || holdCount < decider.holdLimit+reservedHolds && (account == nil || account.GetRow().Held < maxReserveUnits)
 }

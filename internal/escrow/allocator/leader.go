@@ -11,6 +11,7 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/lease"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 	"github.com/escrowd/escrowd/internal/escrow/proof"
+	"github.com/escrowd/escrowd/internal/escrow/rebalance"
 )
 
 // leader is what every part of an Allocator shares during one term.
@@ -20,9 +21,15 @@ type leader struct {
 	now    Time
 	ledger *ledger.Ledger
 	outbox *outbox
+	core   activeCore
+	meter  rebalance.LoadMeter
+	// servingCluster is Config.getServingCluster.
+	servingCluster *topology.Cluster
+	// These are nil unless core is a leaseCore.
 	tree   *broker.Tree
 	leases *lease.Leader
 	prover *proof.Prover
+
 	calls  *callTable
 	loader *recordLoader
 	pools  *poolTable
@@ -46,11 +53,9 @@ func newLeader(now Time, config Config, loaded *ledger.Ledger) *leader {
 	shard, outbox := config.Log.GetShard(), newOutbox(config, loaded)
 	created := &leader{
 		Config: config, shard: shard, now: now, ledger: loaded, outbox: outbox, termStartedAt: now.Monotonic, graces: []expiryGrace{{startedAt: now.Monotonic, duration: timing.ExpiryGracePeriod}},
-		tree:   &broker.Tree{Cluster: config.getServingCluster(), Shard: shard, Peers: outbox, Counters: config.Counters},
-		leases: lease.NewLeader(now.Monotonic, config.Cluster, outbox, shard, config.Log.GetTerm()),
+		servingCluster: config.getServingCluster(),
 	}
 	created.closedRefusals = closedRefusals{lastNumbers: map[saleKey]uint64{}, minNumber: loaded.GetClosedRefusalCount()}
-	created.prover = proof.NewProver(created.tree, created.leases)
 	created.calls = &callTable{leader: created, parkedByID: map[string]*call{}, slots: newParkingSlots()}
 	created.loader = &recordLoader{leader: created, callsByID: map[string][]*call{}}
 	created.pools = &poolTable{leader: created, byName: map[string]*pool{}}

@@ -86,7 +86,7 @@ func (releaser *releaser) applyGroup(pool *pool, group []*decrement, requests ma
 		units += current.units
 	}
 	var matched []int
-	if minUnits := units - max(0, pool.rights.Account.GetCount()-minCount); minUnits > 0 {
+	if minUnits := units - max(0, pool.account.GetCount()-minCount); minUnits > 0 {
 		if failpoint.IsEnabled("match_leaves_units") {
 			minUnits = 1
 		}

@@ -199,6 +199,11 @@ func (outbox *outbox) sendEnvelopes(envelopes []*protocol.Envelope) {
 	}
 }
 
+// sendStreamPacket sends at once. The packet has nothing uncommitted that its receiver may rely on.
+func (outbox *outbox) sendStreamPacket(to topology.ShardID, packet *protocol.StreamPacket) {
+	outbox.sendEnvelopes([]*protocol.Envelope{{To: to, Stream: packet}})
+}
+
 func (outbox *outbox) redirectAll() {
 	outbox.sealOpenOutput()
 	for _, output := range outbox.sealed {

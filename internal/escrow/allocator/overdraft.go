@@ -24,19 +24,19 @@ type overdraft struct {
 
 // mayOverdraw reports whether the shard's count may be negative.
 func (releaser *releaser) mayOverdraw(pool *pool) bool {
-	return releaser.isOrigin(pool) || pool.rights.Account.HasOverdraft(releaser.shard.GetSiteIndex())
+	return releaser.isOrigin(pool) || pool.account.HasOverdraft(releaser.shard.GetSiteIndex())
 }
 
 // recordOverdraftNeed makes a broker request an overdraft, under later leaders too.
 func (releaser *releaser) recordOverdraftNeed(pool *pool) {
 	if pool.rights.IsPrimary() && !releaser.mayOverdraw(pool) && protocol.MakeSiteSet(releaser.shard.GetSiteIndex()) != 0 {
-		pool.rights.Account.SaveOverdraftNeed()
+		pool.account.SaveOverdraftNeed()
 	}
 }
 
 // requestOverdraft repeats a broker's request until the origin grants it, and returns the next deadline.
 func (releaser *releaser) requestOverdraft(pool *pool) time.Duration {
-	if account := pool.rights.Account; account == nil || !account.GetRow().NeedsOverdraft {
+	if account := pool.account; account == nil || !account.GetRow().NeedsOverdraft {
 		return deadline.Never
 	}
 	now, origin := releaser.now.Monotonic, releaser.Cluster.GetOrigin(pool.name)
@@ -48,7 +48,7 @@ func (releaser *releaser) requestOverdraft(pool *pool) time.Duration {
 }
 
 func (releaser *releaser) handleOverdraftRequest(pool *pool, from topology.ShardID) {
-	account, now := pool.rights.Account, releaser.now.Monotonic
+	account, now := pool.account, releaser.now.Monotonic
 	if account == nil {
 		return
 	}
@@ -62,7 +62,7 @@ func (releaser *releaser) handleOverdraftRequest(pool *pool, from topology.Shard
 }
 
 func (releaser *releaser) handleOverdraftGrant(pool *pool) {
-	if pool.rights.Account != nil {
-		pool.rights.Account.AddOverdraft(releaser.shard.GetSiteIndex())
+	if pool.account != nil {
+		pool.account.AddOverdraft(releaser.shard.GetSiteIndex())
 	}
 }

@@ -13,7 +13,7 @@ import (
 // executeChildRegistration runs at the parent's origin, and returns the child's ancestors.
 func (lifecycle *poolLifecycle) executeChildRegistration(current *call) {
 	child, parent := current.request.Pool, lifecycle.pools.touchPool(current.request.Query.Ancestors[0])
-	account := parent.rights.Account
+	account := parent.account
 	switch code := checkNewPoolName(child); {
 	case code != protocol.CodeOK:
 		lifecycle.calls.completeWithCode(current, code)
@@ -28,7 +28,7 @@ func (lifecycle *poolLifecycle) executeChildRegistration(current *call) {
 	case !lifecycle.ledger.HasChildRow(parent.name, child) && lifecycle.rejectIfSpaceIsLow(current, protocol.SpaceRefusesRows):
 	default:
 		lifecycle.ledger.RegisterChild(parent.name, child)
-		parent.rights.FollowChildren(lifecycle.now.Monotonic)
+		lifecycle.core.followChildren(parent)
 		report := &protocol.Report{Ancestors: slices.Concat([]string{parent.name}, account.GetAncestors())}
 		lifecycle.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Report: report})
 	}
@@ -56,7 +56,7 @@ func (calls *callTable) restartSales(pool *pool) {
 // placeAncestors passes a new placement call on, since a cut-off site needs the units of every ancestor too.
 func (pools *poolTable) placeAncestors(pool *pool) {
 	if pool.rights.TakeNewCall() {
-		for _, ancestor := range pool.rights.Account.GetAncestors() {
+		for _, ancestor := range pool.account.GetAncestors() {
 			pools.touchPool(ancestor).rights.FollowDescendant(pools.now.Monotonic, &pool.rights)
 		}
 	}

@@ -222,13 +222,14 @@ func (calls *callTable) reportParkedCalls() {
 
 // redirectParkedCalls sends every waiting call to the next leader.
 func (calls *callTable) redirectParkedCalls() {
-	waiting := calls.resumedCalls
+	waiting, parkedCalls := calls.resumedCalls, calls.core.takeWaitingCalls()
 	for _, pool := range calls.pools.listBusyPools() {
-		for _, parked := range pool.takeParkedCalls() {
-			if parked.isParked { // A cart is listed in each of its pools.
-				parked.isParked = false
-				waiting = append(append(waiting, parked), parked.blockedCalls...)
-			}
+		parkedCalls = append(parkedCalls, pool.takeParkedCalls()...)
+	}
+	for _, parked := range parkedCalls {
+		if parked.isParked { // A cart is listed in each of its pools.
+			parked.isParked = false
+			waiting = append(append(waiting, parked), parked.blockedCalls...)
 		}
 	}
 	for _, abandoned := range waiting {

@@ -15,10 +15,10 @@ import (
 // "Deletion" and "Delayed deletions" of spec/adjustments.md.
 
 // executeDelete reports whether the call must acquire all the units of the pool before decideDeletion.
-func (lifecycle *poolLifecycle) executeDelete(current *call) (_ *pool, needsAllUnits bool) {
+func (lifecycle *poolLifecycle) executeDelete(current *call) (needsAllUnits bool) {
 	pool, query := lifecycle.pools.touchPool(current.request.Pool), current.request.Query
-	switch account := pool.rights.Account; {
-	case slices.ContainsFunc(pool.waiters, func(waiter *waiter) bool { return waiter.caller == current.caller }):
+	switch account := pool.account; {
+	case lifecycle.core.isWaiting(pool, current.caller):
 		// An earlier copy of this call is waiting, and its response serves both.
 	case lifecycle.replayDeletion(pool, current):
 	case account == nil:
@@ -36,7 +36,7 @@ func (lifecycle *poolLifecycle) executeDelete(current *call) (_ *pool, needsAllU
 		current.deletedAccount = account
 		needsAllUnits = true
 	}
-	return pool, needsAllUnits
+	return needsAllUnits
 }
 
 // decideDeletion saves and applies code, unless the pool has a child, or another attempt with the same key was decided while this one waited.
@@ -45,7 +45,7 @@ func (lifecycle *poolLifecycle) decideDeletion(pool *pool, current *call, code p
 		return
 	}
 	result := ledger.Result{Code: code}
-	if code == protocol.CodeOK && !pool.rights.Account.IsDeleted() {
+	if code == protocol.CodeOK && !pool.account.IsDeleted() {
 		if child := lifecycle.ledger.FindChild(pool.name); child != "" {
 			result = ledger.Result{Code: protocol.CodePoolHasChildren, Pool: child}
 		}
@@ -57,14 +57,16 @@ func (lifecycle *poolLifecycle) decideDeletion(pool *pool, current *call, code p
 		lifecycle.calls.completeCall(current, &protocol.Response{Code: result.Code, Grant: protocol.Grant{Pool: result.Pool}})
 		return
 	}
-	pool.rights.Account.SetDeleted(true)
+	pool.account.SetDeleted(true)
+	lifecycle.pools.markTouched(pool)
+	lifecycle.core.handleDeletion(pool)
 	lifecycle.ledger.SaveResult(current.caller, ledger.Result{Code: protocol.CodeOK})
 	lifecycle.addDeleter(pool, current)
 }
 
 // replayDeletion reports whether the call's key has a saved result, which the call then gets.
 func (lifecycle *poolLifecycle) replayDeletion(pool *pool, current *call) bool {
-	account, hasKey := pool.rights.Account, current.request.Query.DeletionKey != ""
+	account, hasKey := pool.account, current.request.Query.DeletionKey != ""
 	saved, err := lifecycle.ledger.GetDeletionResult(&current.request)
 	switch code := saved.Code; {
 	case lifecycle.recordError(err):
@@ -101,7 +103,7 @@ func (lifecycle *poolLifecycle) joinWaitingDeletions(pool *pool) {
 // rights to one that has none yet. It returns the next deadline.
 func (lifecycle *poolLifecycle) advanceDeletion(pool *pool) time.Duration {
 	now := lifecycle.now.Monotonic
-	if !pool.rights.Account.GetRow().IsDeleting {
+	if !pool.account.GetRow().IsDeleting {
 		return deadline.Never
 	}
 	if pool.tombstone == nil {
@@ -117,7 +119,7 @@ func (lifecycle *poolLifecycle) advanceDeletion(pool *pool) time.Duration {
 		return !deleter.isParked
 	})
 	if isFinished {
-		pool.rights.Account.SetDeleted(false)
+		pool.account.SetDeleted(false)
 		return deadline.Never
 	}
 	return lifecycle.repeatBroadcast(pool.tombstone, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeDelete})

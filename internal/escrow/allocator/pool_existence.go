@@ -15,13 +15,18 @@ const queryDelay = 20 * time.Millisecond
 // queryExistence asks the origin about a pool that this shard has never heard of.
 func (lifecycle *poolLifecycle) queryExistence(pool *pool) {
 	now := lifecycle.now.Monotonic
-	if pool.rights.Account != nil || pool.isKnownToExist || now < pool.waiters[0].arrivedAt+queryDelay {
+	if pool.account != nil || pool.isKnownToExist || now < pool.waiters[0].arrivedAt+queryDelay {
 		return
 	}
 	if !pool.isUnknownAtBroker && lifecycle.tree.SelectBroker(pool.name, lifecycle.shard.GetSiteIndex()) != lifecycle.shard {
 		return // A slow broker would otherwise cause a query for each request.
 	}
-	origin := lifecycle.Cluster.GetOrigin(pool.name)
+	lifecycle.sendExistenceQuery(pool)
+}
+
+// sendExistenceQuery sends or repeats the query if that is due.
+func (lifecycle *poolLifecycle) sendExistenceQuery(pool *pool) {
+	now, origin := lifecycle.now.Monotonic, lifecycle.Cluster.GetOrigin(pool.name)
 	originTerm := lifecycle.outbox.GetLeaderTerm(origin)
 	if now < pool.queryTimer.GetDueTime(now, timing.RetryInterval, lifecycle.outbox, origin) {
 		return
@@ -35,7 +40,7 @@ func (lifecycle *poolLifecycle) queryExistence(pool *pool) {
 
 // reportUnknownPool tells a member to ask the origin, if this shard has no account either.
 func (lifecycle *poolLifecycle) reportUnknownPool(pool *pool, to topology.ShardID) {
-	if pool.rights.Account == nil && to.GetSiteIndex() == lifecycle.shard.GetSiteIndex() {
+	if pool.account == nil && to.GetSiteIndex() == lifecycle.shard.GetSiteIndex() {
 		envelope := lifecycle.outbox.GetEnvelope(to)
 		envelope.PoolNotices = append(envelope.PoolNotices, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeUnknown})
 	}
@@ -55,11 +60,11 @@ func (lifecycle *poolLifecycle) failAbsentWaiters(pool *pool, queriedAt time.Dur
 }
 
 func (lifecycle *poolLifecycle) handleExistenceQuery(pool *pool, from topology.ShardID, notice protocol.PoolNotice) {
-	if pool.rights.Account == nil && lifecycle.ledger.IsFrozen() {
+	if pool.account == nil && lifecycle.ledger.IsFrozen() {
 		return // The creation may be among the lost commits.
 	}
 	notice.Kind = protocol.PoolNoticeExists
-	if pool.rights.Account == nil || pool.rights.Account.IsDeleted() {
+	if pool.account == nil || pool.account.IsDeleted() {
 		notice.Kind = protocol.PoolNoticeAbsent
 		lifecycle.outbox.RequireNewEntry()
 	}

@@ -22,39 +22,39 @@ func (lifecycle *poolLifecycle) executeCreate(current *call) {
 	request, query := &current.request, cmp.Or(current.request.Query, &protocol.Query{})
 	pool := lifecycle.pools.touchPool(request.Pool)
 	switch {
-	case pool.rights.Account == nil && checkNewPoolName(request.Pool) != protocol.CodeOK:
+	case pool.account == nil && checkNewPoolName(request.Pool) != protocol.CodeOK:
 		lifecycle.calls.completeWithCode(current, checkNewPoolName(request.Pool))
 		return
-	case pool.rights.Account == nil && lifecycle.rejectIfSpaceIsLow(current, protocol.SpaceRefusesRows):
+	case pool.account == nil && lifecycle.rejectIfSpaceIsLow(current, protocol.SpaceRefusesRows):
 		return
-	case pool.rights.Account == nil && !current.isInternal && lifecycle.isAnyBrokerSpaceLow(request.Pool):
+	case pool.account == nil && !current.isInternal && lifecycle.isAnyBrokerSpaceLow(request.Pool):
 		lifecycle.calls.completeWithCode(current, protocol.CodeOverloaded)
 		return
-	case pool.rights.Account == nil:
+	case pool.account == nil:
 		sale, err := lifecycle.ledger.GetEarlySale(request.Pool)
 		if lifecycle.recordError(err) {
 			return
 		}
 		lifecycle.pools.openAccount(pool, request.Quantity)
 		if sale.OpensAtMillis, sale.Ancestors = query.OpensAtMillis, query.Ancestors; sale.OpensAtMillis != 0 || len(sale.RefusedIDHashes)+len(sale.Ancestors) > 0 {
-			pool.rights.Account.MergeSale(&sale)
+			pool.account.MergeSale(&sale)
 		}
-		pool.rights.Account.AdjustLimit(request.Quantity)
-		pool.rights.Account.SaveLimitRecord()
-		pool.rights.Account.SaveCreationEvent()
-		pool.rights.Account.MarkAsLaterPool()
-		pool.rights.Account.SetCreationWeights(query.SiteWeights)
-		pool.rights.Distribute(request.Quantity, query.SiteWeights)
+		pool.account.AdjustLimit(request.Quantity)
+		pool.account.SaveLimitRecord()
+		pool.account.SaveCreationEvent()
+		pool.account.MarkAsLaterPool()
+		pool.account.SetCreationWeights(query.SiteWeights)
+		lifecycle.core.distributeUnits(pool, request.Quantity, query.SiteWeights)
 		lifecycle.ledger.SaveResult(current.caller, ledger.Result{Code: protocol.CodeOK})
-	case pool.rights.Account.IsDeleted():
+	case pool.account.IsDeleted():
 		// An earlier copy of this call may be what created the pool.
 		lifecycle.calls.completeWithCode(current, cmp.Or(lifecycle.ledger.GetResult(current.caller).Code, protocol.CodePoolDeleted))
 		return
-	case !slices.Equal(pool.rights.Account.GetAncestors(), query.Ancestors):
+	case !slices.Equal(pool.account.GetAncestors(), query.Ancestors):
 		lifecycle.calls.completeWithCode(current, protocol.CodeOtherParent)
 		return
-	case pool.rights.Account.GetCreatedLimit() != request.Quantity,
-		query.OpensAtMillis != 0 && query.OpensAtMillis != cmp.Or(pool.rights.Account.GetSale(), &protocol.Sale{}).OpensAtMillis:
+	case pool.account.GetCreatedLimit() != request.Quantity,
+		query.OpensAtMillis != 0 && query.OpensAtMillis != cmp.Or(pool.account.GetSale(), &protocol.Sale{}).OpensAtMillis:
 		lifecycle.calls.completeWithCode(current, protocol.CodePoolExists)
 		return
 	}
@@ -85,7 +85,7 @@ func (lifecycle *poolLifecycle) advanceCreation(pool *pool) time.Duration {
 		return deadline.Never
 	}
 	now := lifecycle.now.Monotonic
-	if !pool.rights.IsDistributed() && now-pool.creators[0].call.arrivedAt < distributionTimeout {
+	if !lifecycle.core.isDistributed(pool) && now-pool.creators[0].call.arrivedAt < distributionTimeout {
 		return deadline.AlignUp(now+1, timing.UrgentRetryInterval)
 	}
 	for _, creator := range pool.creators {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/deadline"
-	"github.com/escrowd/escrowd/internal/escrow/broker"
 	"github.com/escrowd/escrowd/internal/escrow/proof"
+	"github.com/escrowd/escrowd/internal/escrow/rate"
 )
 
 // poolTable holds the pools that were used in this term, and schedules their advances.
@@ -27,11 +27,13 @@ func (pools *poolTable) getPool(name string) *pool {
 	found := pools.byName[name]
 	if found == nil {
 		name = strings.Clone(name) // It may be part of a large request buffer.
-		found = &pool{name: name, rights: broker.NewPool(pools.tree, name, pools.ledger.GetPool(name)), wakeAt: deadline.Never}
-		pools.byName[name] = found
-		if account := found.rights.Account; account != nil && account.GetRow().IsLeased {
-			pools.getProof(found) // The leases of earlier terms apply before anything lowers the count.
+		found = &pool{
+			name: name, account: pools.ledger.GetPool(name), wakeAt: deadline.Never,
+			attempts: rate.NewAttempts(), reportedAttempts: rate.NewAttempts(),
+			isBroker: pools.Cluster.GetBroker(name, pools.shard.GetSiteIndex()) == pools.shard,
 		}
+		pools.byName[name] = found
+		pools.core.initPool(found)
 	}
 	return found
 }
@@ -62,30 +64,36 @@ func (pools *poolTable) touchCart(cart *cart) {
 
 func (pools *poolTable) getProof(pool *pool) *proof.Pool {
 	if pool.proof == nil {
-		pool.proof = proof.NewPool(pools.prover, pool.name, pool.rights.Account)
+		pool.proof = proof.NewPool(pools.prover, pool.name, pool.account)
 	}
 	return pool.proof
 }
 
 func (pools *poolTable) openAccount(pool *pool, createdLimit int64) {
-	if pool.rights.Account != nil {
-		pool.rights.Account.LearnCreatedLimit(createdLimit)
+	if pool.account != nil {
+		pool.account.LearnCreatedLimit(createdLimit)
 		return
 	}
-	pool.rights.Account = pools.ledger.AddPool(pool.name, createdLimit)
-	if pool.proof != nil {
-		pool.proof.SetAccount(pool.rights.Account)
-	}
+	pool.account = pools.ledger.AddPool(pool.name, createdLimit)
+	pools.core.setAccount(pool)
 }
 
 // saveTombstone follows the news of a deletion.
 func (pools *poolTable) saveTombstone(pool *pool) {
-	if pool.rights.Account == nil {
+	if pool.account == nil {
 		pools.openAccount(pool, 0)
-		pool.rights.Account.MarkAsUnused()
+		pool.account.MarkAsUnused()
 	}
-	if !pool.rights.Account.IsDeleted() { // The origin must keep spreading its own.
-		pool.rights.Account.SetDeleted(false)
+	if !pool.account.IsDeleted() { // The origin must keep spreading its own.
+		pool.account.SetDeleted(false)
+	}
+	pools.core.handleDeletion(pool)
+}
+
+func (pools *poolTable) setWakeTime(pool *pool, wakeAt time.Duration) {
+	if wakeAt != pool.wakeAt {
+		pool.wakeAt = wakeAt
+		pools.poolTimers.Set(pool, wakeAt)
 	}
 }
 
@@ -100,8 +108,8 @@ func (pools *poolTable) schedulePool(name string) *pool {
 // announcePool follows a step of a recovery that has changed or added the pool's rows.
 func (pools *poolTable) announcePool(name string) {
 	pool := pools.schedulePool(name)
-	if pools.openAccount(pool, pools.ledger.GetPool(name).GetCreatedLimit()); !pool.rights.Account.IsDeleted() {
-		pool.rights.AnnounceTotals()
+	if pools.openAccount(pool, pools.ledger.GetPool(name).GetCreatedLimit()); !pool.account.IsDeleted() {
+		pools.core.announceTotals(pool)
 	}
 }
 
@@ -109,7 +117,7 @@ func (pools *poolTable) announcePool(name string) {
 func (pools *poolTable) advanceProof(pool *pool, need proof.Need) time.Duration {
 	now := pools.now.Monotonic
 	if pool.rights.IsScarce() {
-		pools.getProof(pool).ExpectShortage(now, pool.rights.GetAttemptRate(now))
+		pools.getProof(pool).ExpectShortage(now, pool.attempts.GetRate(now))
 	}
 	if pool.proof == nil {
 		return deadline.Never

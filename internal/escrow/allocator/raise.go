@@ -10,8 +10,7 @@ import (
 // limitRaiser runs the steps of a raise that follow its claim.
 type limitRaiser struct {
 	*leader
-	decider  *decider
-	releaser *releaser
+	decider *decider
 }
 
 // executeUnclaim frees the id of a raise that the origin has rejected.
@@ -42,7 +41,7 @@ func (raiser *limitRaiser) executeIncrease(current *call) {
 		return
 	}
 	pool := raiser.pools.touchPool(request.Pool)
-	switch account := pool.rights.Account; {
+	switch account := pool.account; {
 	case isApplied && account.IsDeleted():
 		raiser.calls.completeWithCode(current, protocol.CodePoolDeleted)
 	case isApplied:
@@ -71,23 +70,20 @@ func (raiser *limitRaiser) rejectIncrease(current *call, code protocol.Code) {
 // reserveIncrease starts a raise if the limit has room for it and for every waiting raise, so that their
 // sum cannot overflow a floor. Otherwise it runs again when one of those has finished.
 func (raiser *limitRaiser) reserveIncrease(pool *pool, current *call) {
-	limit := pool.rights.Account.GetKnownLimit() + current.request.Quantity
-	for _, waiting := range pool.decrements {
-		if !waiting.isIncrease() {
-			continue
-		}
+	limit := pool.account.GetKnownLimit() + current.request.Quantity
+	for _, waiting := range raiser.core.listWaitingRaises(pool) {
 		if limit += waiting.units; limit > protocol.MaxUnits {
 			raiser.calls.addBlockedCall(waiting.call, current)
 			return
 		}
 	}
-	switch mayBeLost, err := pool.rights.Account.MayHaveLostMint(current.request.Query.ClaimedAfterRecovery); {
+	switch mayBeLost, err := pool.account.MayHaveLostMint(current.request.Query.ClaimedAfterRecovery); {
 	case raiser.recordError(err):
 	case mayBeLost:
-		pool.rights.Account.RaiseForOperator(&current.request, current.request.Query.Claim)
+		pool.account.RaiseForOperator(&current.request, current.request.Query.Claim)
 		raiser.pools.announcePool(pool.name)
 		raiser.decider.completeIncrease(current, false)
 	default:
-		raiser.releaser.startDecrement(pool, &decrement{units: current.request.Quantity}, current)
+		raiser.core.raiseLimit(pool, current)
 	}
 }

@@ -130,7 +130,7 @@ func (registration *registration) checkIncarnation(envelope *protocol.Envelope) 
 	default:
 		registration.handleConflictingIncarnation(envelope)
 	}
-	if !envelope.RequestsIncarnation && len(envelope.Transfers) == 0 {
+	if !envelope.RequestsIncarnation && len(envelope.Transfers) == 0 && (envelope.Stream == nil || envelope.Stream.RecordCount == 0) {
 		return registration.IsServing()
 	}
 	if envelope.RequestsIncarnation && (!registration.checkMap(envelope) || registration.lacksRecovery(envelope)) {

@@ -64,7 +64,7 @@ func (reporter *reporter) describePool(account *ledger.Pool, includeLinks bool) 
 	counters.HadDetachedHandoff = counters.HasDetachedHandoff ||
 		account.GetRow().DetachedCount > 0 && reporter.isRecent(max(account.SettledAt, reporter.termStartedAt))
 	if pool := reporter.pools.byName[account.Name]; pool != nil {
-		counters.AttemptRate = float32(pool.rights.GetAttemptRate(now))
+		counters.AttemptRate = float32(pool.attempts.GetRate(now))
 	}
 	return counters
 }

@@ -30,7 +30,7 @@ type saleAnnouncement struct {
 
 func (controller *saleController) executeSaleCall(current *call) {
 	pool := controller.pools.touchPool(current.request.Pool)
-	account, id, requested := pool.rights.Account, current.request.Query.SaleCallID, protocol.MakeSaleCall(&current.request)
+	account, id, requested := pool.account, current.request.Query.SaleCallID, protocol.MakeSaleCall(&current.request)
 	saved, found := account.FindSaleCall(id)
 	switch {
 	case account.IsDeleted() || ledger.IsSaleCallRefused(account.GetSale(), id):
@@ -80,11 +80,11 @@ func (pool *pool) getSaleAnnouncement() *saleAnnouncement {
 
 // completeSaleCall reads the saved call again, since another shard may have stamped the id first.
 func (controller *saleController) completeSaleCall(pool *pool, current *call) {
-	saved, _ := pool.rights.Account.FindSaleCall(current.request.Query.SaleCallID)
+	saved, _ := pool.account.FindSaleCall(current.request.Query.SaleCallID)
 	switch {
-	case pool.rights.Account.IsDeleted():
+	case pool.account.IsDeleted():
 		controller.calls.completeWithCode(current, protocol.CodePoolNotFound)
-	case !hasSavedParameters(pool.rights.Account, &current.request):
+	case !hasSavedParameters(pool.account, &current.request):
 		controller.calls.completeWithCode(current, protocol.CodeIDConflict)
 	default:
 		controller.calls.completeCall(current, &protocol.Response{Code: protocol.CodeOK, Replayed: current.isReplay || saved.Shard != controller.shard})
@@ -98,7 +98,7 @@ func hasSavedParameters(account *ledger.Pool, request *protocol.Request) bool {
 
 // advanceSale returns the next deadline.
 func (controller *saleController) advanceSale(pool *pool) time.Duration {
-	account, now := pool.rights.Account, controller.now.Monotonic
+	account, now := pool.account, controller.now.Monotonic
 	if pool.saleAnnouncement == nil && !account.IsAnnouncingSale() {
 		return deadline.Never
 	}
@@ -147,9 +147,9 @@ func (controller *saleController) mergeSale(pool *pool, createdLimit int64, sale
 // applySaleChange leaves the events to the origin, whose log orders them.
 func (controller *saleController) applySaleChange(pool *pool, previous protocol.SaleStatus) {
 	if controller.isOrigin(pool) && !controller.hasLostCreation(pool) {
-		pool.rights.Account.SaveSaleEvent(previous)
+		pool.account.SaveSaleEvent(previous)
 	}
-	controller.decider.rejectWaitersIfClosed(pool)
+	controller.core.reviewSale(pool)
 }
 
 // hasLostCreation reports whether the settlement has yet to restore the creation, whose event is followed by that of the call in force.
@@ -165,7 +165,7 @@ func (controller *saleController) handleSaleNotice(pool *pool, from topology.Sha
 	controller.mergeSale(pool, notice.CreatedLimit, notice.Sale)
 	controller.endInheritedSaleQuery(pool.name, from)
 	if notice.Kind == protocol.PoolNoticeSale {
-		notice.Kind, notice.Sale = protocol.PoolNoticeSaleAck, pool.rights.Account.GetSale()
+		notice.Kind, notice.Sale = protocol.PoolNoticeSaleAck, pool.account.GetSale()
 		controller.sendPoolNotice(from, notice)
 	} else if announcement := pool.saleAnnouncement; announcement != nil && notice.QueryTerm == controller.Log.GetTerm() && notice.QueriedAt == announcement.startedAt {
 		announcement.recordReply(from)

@@ -16,7 +16,7 @@ func (leader *leader) isSaleUnknown(pool *pool) bool {
 	if failpoint.IsEnabled("sold_out_before_opening") {
 		return false
 	}
-	return pool.rights.Account == nil && (!pool.hasObservedSale || pool.isKnownAsChild)
+	return pool.account == nil && (!pool.hasObservedSale || pool.isKnownAsChild)
 }
 
 // hasUnknownSale reports whether a call that needs the units of pool, and those of any items, may still get CodePoolClosed.
@@ -74,7 +74,7 @@ func (leader *leader) mayBeClosed(sale *protocol.Sale) bool {
 
 // reportSale requires an account.
 func (leader *leader) reportSale(pool *pool, to topology.ShardID) {
-	account := pool.rights.Account
+	account := pool.account
 	leader.sendPoolNotice(to, protocol.PoolNotice{Pool: pool.name, Kind: protocol.PoolNoticeSaleReport, CreatedLimit: account.GetCreatedLimit(), Sale: account.GetSale()})
 }
 
@@ -92,7 +92,7 @@ func (controller *saleController) handleSaleReport(pool *pool, notice protocol.P
 
 // observeSale keeps the sale of a pool without an account, for as long as its volatile state. A later call starts an account.
 func (controller *saleController) observeSale(pool *pool, status protocol.SaleStatus, hasParent bool) {
-	if pool.rights.Account != nil {
+	if pool.account != nil {
 		return
 	}
 	if !pool.hasObservedSale {
@@ -110,19 +110,16 @@ func (leader *leader) touchWaitingCarts(pool *pool) {
 
 // openAccountWithSale takes the message of a shard that has an account. A nil sale is always open, or known to this shard already.
 func (controller *saleController) openAccountWithSale(pool *pool, createdLimit int64, sale *protocol.Sale) {
-	isNew := pool.rights.Account == nil
+	isNew := pool.account == nil
 	controller.pools.openAccount(pool, createdLimit)
 	if sale != nil {
-		previous, hadParent := pool.rights.Account.GetSale().GetStatus(), pool.rights.Account.HasParent()
-		if pool.rights.Account.MergeSale(sale); !hadParent && pool.rights.Account.HasParent() {
-			controller.calls.restartSales(pool)
+		previous, hadParent := pool.account.GetSale().GetStatus(), pool.account.HasParent()
+		if pool.account.MergeSale(sale); !hadParent && pool.account.HasParent() {
+			controller.core.restartSales(pool)
 		}
 		controller.applySaleChange(pool, previous)
 	}
 	if isNew {
-		controller.touchWaitingCarts(pool)
-	}
-	if isNew && controller.mayBeClosed(sale) {
-		pool.rights.ResetDemands()
+		controller.core.handleFirstSale(pool, sale)
 	}
 }

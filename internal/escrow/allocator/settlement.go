@@ -7,8 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
-	"github.com/escrowd/escrowd/internal/cluster/timing"
-	"github.com/escrowd/escrowd/internal/escrow/lease"
+	"github.com/escrowd/escrowd/internal/escrow/floor"
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
 )
 
@@ -82,7 +81,7 @@ func (settler *settler) executeSettlementStep(request *protocol.RecoveryRequest,
 // isFenceComplete reports whether the shard's retired counters have reached their final values.
 func (settler *settler) isFenceComplete() bool {
 	return !settler.ledger.NeedsScan() && !slices.ContainsFunc(settler.pools.listBusyPools(), func(pool *pool) bool {
-		return slices.ContainsFunc(pool.decrements, func(current *decrement) bool { return current.handoff != nil && current.handoff.HasRetiredTarget() })
+		return pool.leasePool != nil && slices.ContainsFunc(pool.decrements, func(current *decrement) bool { return current.handoff != nil && current.handoff.HasRetiredTarget() })
 	})
 }
 
@@ -115,7 +114,7 @@ func (settler *settler) readPools(cursor string, report *protocol.RecoveryReport
 }
 
 func (settler *settler) settlePools(settlements []protocol.Settlement, report *protocol.RecoveryReport) {
-	settler.leasesEndAt = cmp.Or(settler.leasesEndAt, settler.now.Monotonic+lease.ConfirmationDuration+timing.LeaseDuration)
+	settler.leasesEndAt = cmp.Or(settler.leasesEndAt, settler.now.Monotonic+floor.MaxRelianceDuration)
 	if settler.now.Monotonic < settler.leasesEndAt {
 		report.Problem = "leases from before the recovery have not expired"
 		return
@@ -131,10 +130,10 @@ func (settler *settler) settlePools(settlements []protocol.Settlement, report *p
 		for index := range settlement.Sales {
 			settler.sales.mergeSale(pool, settlement.CreatedLimit, &settlement.Sales[index])
 		}
-		if parent := protocol.GetParent(pool.rights.Account.GetAncestors()); parent != "" && settler.Cluster.GetOrigin(parent) == settler.shard {
+		if parent := protocol.GetParent(pool.account.GetAncestors()); parent != "" && settler.Cluster.GetOrigin(parent) == settler.shard {
 			settler.ledger.RegisterChild(parent, pool.name)
 		}
-		if account := pool.rights.Account; settler.isOrigin(pool) && !account.IsDeleted() {
+		if account := pool.account; settler.isOrigin(pool) && !account.IsDeleted() {
 			if settler.settleAtOrigin(pool, settlements[index:index+1]); !account.IsSettled(settlement) {
 				report.Problem = fmt.Sprintf("pool=%q waits for its leases", pool.name)
 			}
@@ -144,20 +143,10 @@ func (settler *settler) settlePools(settlements []protocol.Settlement, report *p
 
 // settleAtOrigin takes one settlement.
 func (settler *settler) settleAtOrigin(pool *pool, settlements []protocol.Settlement) {
-	account, id := pool.rights.Account, settlementIDPrefix+pool.name
 	if settler.ledger.IsFrozen() {
-		account.RebuildOrigin(&settlements[0])
+		pool.account.RebuildOrigin(&settlements[0])
 	}
-	switch units := account.GetRow().RetiredCount - settlements[0].RetiredCount; {
-	case account.IsSettled(&settlements[0]) || settler.calls.parkedByID[id] != nil:
-	case units <= 0:
-		pool.rights.ApplySettlement(settler.now.Monotonic, &settlements[0])
-	default:
-		query := &protocol.Query{Recovery: &protocol.RecoveryRequest{Settlements: settlements}}
-		settler.releaser.startDecrement(pool, &decrement{units: units}, &call{
-			isInternal: true, arrivedAt: settler.now.Monotonic, request: protocol.Request{Operation: protocol.OperationRecoverShard, ID: id, Query: query},
-		})
-	}
+	settler.core.applySettlement(pool, settlements)
 }
 
 func (settler *settler) activateShard() {
@@ -171,6 +160,7 @@ func (settler *settler) activateShard() {
 		}
 	}
 	settler.ledger.FinishSettlement()
+	settler.core.activateShard()
 	for _, id := range settler.frozenExpiries {
 		settler.postponedExpiries.Set(id, settler.now.Monotonic)
 	}

@@ -11,8 +11,8 @@ func (leader *leader) isSpaceLow(level protocol.SpaceLevel) bool {
 
 // isAnyBrokerSpaceLow reports whether a new pool would use the disk reserve of one of its brokers.
 func (leader *leader) isAnyBrokerSpaceLow(pool string) bool {
-	for siteIndex := range leader.tree.Cluster.Sites {
-		if leader.Network.IsSpaceLow(leader.tree.Cluster.GetBroker(pool, siteIndex)) {
+	for siteIndex := range leader.servingCluster.Sites {
+		if leader.Network.IsSpaceLow(leader.servingCluster.GetBroker(pool, siteIndex)) {
 			return true
 		}
 	}

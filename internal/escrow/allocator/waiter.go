@@ -161,7 +161,7 @@ func (decider *decider) addNeeds(pool *pool, waiter *waiter, estimate proof.Esti
 		}
 		mayBeCovered := !isShort || !needsBound && mayCoverWaiter(decider.now.Monotonic, estimate, waiter)
 		// While the origin is unreachable, only the estimate shows a shard without an account that the pool exists.
-		decider.setObtainable(waiter, mayBeCovered && (pool.rights.Account != nil || pool.isKnownToExist || estimate.FreeUnits > 0))
+		decider.setObtainable(waiter, mayBeCovered && (pool.account != nil || pool.isKnownToExist || estimate.FreeUnits > 0))
 		isDemanded = waiter.cart.gatherItem(waiter.itemIndex, &needs.units)
 	}
 	if !decider.awaitsOtherSale(waiter, pool) {

@@ -8,6 +8,7 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 	"github.com/escrowd/escrowd/internal/escrow/rate"
+	"github.com/escrowd/escrowd/internal/escrow/rebalance"
 	"github.com/escrowd/escrowd/internal/escrow/retry"
 )
 
@@ -162,7 +163,7 @@ func (pool *Pool) startCallRounds(now time.Duration, hasEqualPrior bool) {
 		rounds.remainingCallRounds, rounds.awaitsAllSites, rounds.timeoutAt = maxCallRounds, false, deadline.Never
 		pool.Account.SetCallRounds(true)
 		placement.nextRoundAt = retry.Align(now + roundInterval) // The call is still on its way to other shards.
-		if getSiteWeight(placement.siteWeights, pool.tree.GetSiteIndex()) == 0 {
+		if rebalance.GetSiteWeight(placement.siteWeights, pool.tree.GetSiteIndex()) == 0 {
 			rounds.targetUnits = 0 // No other site would request what a prefetch before the first round takes.
 		}
 	case pool.hasUnitsToReport():

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/escrow/ledger"
+	"github.com/escrowd/escrowd/internal/escrow/rebalance"
 )
 
 // "Parents" in spec/placement.md.
@@ -118,7 +119,7 @@ func (shares siteShares) setPlacedUnits(limit int64, descendants []*ledger.Pool,
 		units := float64(max(0, descendant.GetKnownLimit()))
 		placedLimit += units
 		for index, share := range shares {
-			shares[index].placedUnits += units * float64(getSiteWeight(weights, share.siteIndex)) / max(1, totalWeight)
+			shares[index].placedUnits += units * float64(rebalance.GetSiteWeight(weights, share.siteIndex)) / max(1, totalWeight)
 		}
 	}
 	restUnits := max(0, float64(limit)-placedLimit)

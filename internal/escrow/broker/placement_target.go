@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/escrow/rate"
+	"github.com/escrowd/escrowd/internal/escrow/rebalance"
 )
 
 // The reasons for these values are in journal/placement.md.
@@ -71,7 +72,7 @@ func (shares siteShares) divideUnits(getWeight func(siteShare) float64) {
 }
 
 func (shares siteShares) setTargetsByWeight(weights []int64) {
-	shares.divideUnits(func(share siteShare) float64 { return float64(getSiteWeight(weights, share.siteIndex)) })
+	shares.divideUnits(func(share siteShare) float64 { return float64(rebalance.GetSiteWeight(weights, share.siteIndex)) })
 }
 
 // addOlderDemand fills the sample of a slow sale up to minSampleUnits. Its recent demand alone would count as noise.
@@ -93,11 +94,11 @@ func (shares siteShares) addOlderDemand() {
 func (shares siteShares) setTargetsByDemand(hasEqualPrior bool, priorWeights []int64) {
 	unplacedUnits, totalWeight := shares.sumUnplacedUnits(), 0.0
 	for _, share := range shares {
-		totalWeight += float64(getSiteWeight(priorWeights, share.siteIndex))
+		totalWeight += float64(rebalance.GetSiteWeight(priorWeights, share.siteIndex))
 	}
 	equalShare := unplacedUnits / float64(len(shares))
 	getPriorUnits := func(share siteShare) float64 {
-		return unplacedUnits * float64(getSiteWeight(priorWeights, share.siteIndex)) / max(1, totalWeight)
+		return unplacedUnits * float64(rebalance.GetSiteWeight(priorWeights, share.siteIndex)) / max(1, totalWeight)
 	}
 	// Demand that would not have started a first round does not override a creation's weights.
 	ignoresDemand := len(priorWeights) > 0 && !slices.ContainsFunc(shares, func(share siteShare) bool {

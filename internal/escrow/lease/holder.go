@@ -118,12 +118,12 @@ func (pool *Pool) GetRemoteFloor(now time.Duration) protocol.Floor {
 // floorSum is the sum of the unexpired floors of other sites. Each change of an input resets it.
 type floorSum struct {
 	floor protocol.Floor
-	// The sum is valid before expiresAt, unless a suspend has changed the suspendDetector's minRequestTime.
+	// The sum is valid before expiresAt, unless a suspend has changed the leader's GetMinReading.
 	expiresAt, minRequestTime time.Duration
 }
 
 func (pool *Pool) getRemoteSum(now time.Duration) *floorSum {
-	sum, minRequestTime := &pool.remoteSum, pool.leader.suspendDetector.minRequestTime
+	sum, minRequestTime := &pool.remoteSum, pool.leader.GetMinReading()
 	if now < sum.expiresAt && minRequestTime == sum.minRequestTime {
 		return sum
 	}

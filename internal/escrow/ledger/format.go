@@ -44,6 +44,7 @@ const (
 	childRowPrefix         = "c" // + parent's name + "\x00" + child's name: false once the child is known to have another parent
 	resultRowPrefix        = "a" // + big-endian slot: ResultRow
 	watermarkRowPrefix     = "w" // + big-endian node: the big-endian call ids of its callWatermarks. From cluster version 9
+	holderRowPrefix        = "g" // + big-endian peer, while that may rely on a floor of this shard: one byte
 	handoffTotalsRowPrefix = "x" // + pool name + "\x00" + big-endian peer: HandoffTotals
 )
 

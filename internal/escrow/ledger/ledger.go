@@ -42,6 +42,7 @@ type Ledger struct {
 	results        resultTable
 	watermarks     callWatermarks
 	loadedHandoffs []LoadedHandoff
+	leaseHolders   []topology.ShardID
 	// cartReleases is by grant id.
 	cartReleases map[string]*CartReleaseRow
 	// childRows holds the values that this term has written, by parent and child.
@@ -100,6 +101,8 @@ func (ledger *Ledger) loadRow(key string, value []byte) (err error) {
 	case cartReleaseRowPrefix:
 		ledger.cartReleases[suffix] = &CartReleaseRow{}
 		_, err = ledger.cartReleases[suffix].UnmarshalMsg(value)
+	case holderRowPrefix:
+		ledger.leaseHolders = append(ledger.leaseHolders, decodePeer(suffix))
 	case clockRowPrefix:
 		_, err = ledger.clock.UnmarshalMsg(value)
 	case deletionRowPrefix:

@@ -66,9 +66,23 @@ func (link *Link) GetRow() LinkRow { return link.row }
 // GetUnconfirmed returns the units that were sent and are not known to have arrived.
 func (link *Link) GetUnconfirmed() int64 { return int64(link.row.Sent - link.row.Confirmed) }
 
+// GetTransferred returns LinkRow.Sent and LinkRow.Received.
+func (link *Link) GetTransferred() (sent, received uint64) { return link.row.Sent, link.row.Received }
+
+// GetOwed returns LinkRow.Owed.
+func (link *Link) GetOwed() int64 { return link.row.Owed }
+
+// IsConfirmed reports whether the peer is known to have received an earlier or the current LinkRow.Sent.
+func (link *Link) IsConfirmed(sent uint64) bool { return int64(sent-link.row.Confirmed) <= 0 }
+
+// AwaitsPeer reports whether the peer has yet to confirm the link or the limit, or to collect its part.
+func (link *Link) AwaitsPeer() bool {
+	return !link.row.IsEstablished || link.row.Owed != 0 || !link.IsLimitSettled()
+}
+
 // IsSettled reports whether the peer has nothing left to confirm or to collect.
 func (link *Link) IsSettled() bool {
-	return link.row.IsEstablished && link.GetUnconfirmed() == 0 && link.row.Owed == 0 && link.IsLimitSettled() && link.IsCountSettled()
+	return !link.AwaitsPeer() && link.GetUnconfirmed() == 0 && link.IsCountSettled()
 }
 
 // Debit moves free units into flight. It is never undone.

@@ -55,6 +55,14 @@ func (pool *Pool) GetCount() int64 {
 	return pool.row.Allocated - pool.row.Limit + pool.reportedCount + pool.row.CountOffset + pool.row.RetiredCount
 }
 
+// GetOwnCount returns the count of spec/streams.md. A nil pool has 0.
+func (pool *Pool) GetOwnCount() int64 {
+	if pool == nil {
+		return 0
+	}
+	return pool.row.Allocated - pool.row.Limit
+}
+
 // GetCreatedLimit returns the limit that the pool was created with, or 0 for a nil pool.
 func (pool *Pool) GetCreatedLimit() int64 {
 	if pool == nil {

@@ -77,6 +77,22 @@ func (simulator *Simulator) tracePacket(verb string, from, to topology.NodeID, p
 		traceMessages(simulator, prefix, envelope.LeaseAcks)
 		traceMessages(simulator, prefix, envelope.Handoffs)
 		traceMessages(simulator, prefix, envelope.Placements)
+		simulator.traceStream(prefix, envelope.Stream)
+	}
+}
+
+func (simulator *Simulator) traceStream(prefix string, packet *protocol.StreamPacket) {
+	if packet == nil {
+		return
+	}
+	header := *packet
+	header.Records = nil
+	simulator.traceEvent("%s %+v", prefix, header)
+	for encoded, err := packet.Records, error(nil); len(encoded) > 0 && err == nil; {
+		var record protocol.LinkRecord
+		encoded, err = record.UnmarshalMsg(encoded)
+		simulator.traceEvent("%s record pool=%q query=%v demand=%v prefetch=%v report=%+v totals=%v details=%+v",
+			prefix, record.Pool, record.Query, record.Demand, record.Prefetch, record.Report, record.Totals, record.Details)
 	}
 }
 
