@@ -52,6 +52,7 @@ Each entry records one decision or bug: the problem, the options with their numb
 - [Parents, amendments and choices](orders.md)
 - [Opening and closing a pool](opening-and-closing.md)
 - [Schedules and scoped tokens](schedules-and-scoped-tokens.md)
+- [Grant versions in the interface](grant-versions.md)
 - [The event feed](event-feed.md)
 - [A deleted pool's events](event-retention.md)
 - [Pool status without asking every shard](pool-status.md)
