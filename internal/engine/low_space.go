@@ -44,7 +44,7 @@ func (engine *Engine) announceLowSpace(leader *leader) {
 
 // recordRemotePeer adds the sender of a transfer from another site to the recipients of announceLowSpace.
 func (leader *leader) recordRemotePeer(envelope *protocol.Envelope) {
-	if len(envelope.Transfers) > 0 && envelope.From.GetSiteIndex() != envelope.To.GetSiteIndex() && !slices.Contains(leader.remotePeers, envelope.From) {
+	if (len(envelope.Transfers) > 0 || envelope.Stream != nil) && envelope.From.GetSiteIndex() != envelope.To.GetSiteIndex() && !slices.Contains(leader.remotePeers, envelope.From) {
 		leader.remotePeers = append(leader.remotePeers, envelope.From)
 	}
 }

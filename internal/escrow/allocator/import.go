@@ -38,7 +38,7 @@ func (settler *settler) applyImport(scratch *ledger.Ledger, imported *protocol.I
 	result, err = settler.ledger.ApplyImport(settler.getPlacement(), imported, request.EarliestWallMillis)
 	for _, item := range result.Items {
 		if settler.pools.announcePool(item.Pool); settler.ledger.GetPool(item.Pool).HasParent() {
-			settler.calls.restartSales(settler.pools.getPool(item.Pool))
+			settler.core.restartSales(settler.pools.getPool(item.Pool))
 		}
 	}
 	return result, err

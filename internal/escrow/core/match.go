@@ -75,6 +75,7 @@ func (pool *Pool) matchLike(first *Return) bool {
 			found.returns = append(found.returns, deferred)
 		}
 	}
+	pool.queue.skipAbsent()
 	items := pool.queue.items[pool.queue.start:]
 	for _, item := range items[:min(len(items), 4*rebalance.MaxMatchCount)] {
 		if item.state == itemWaiting && !requestUnits.IsFull() && item.request.canTake(first) {

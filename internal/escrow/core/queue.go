@@ -134,12 +134,15 @@ func (item *Item) countUnits(sign int32) {
 	}
 }
 
-func (queue *queue) compact() {
+func (queue *queue) skipAbsent() {
 	for queue.start < len(queue.items) && queue.items[queue.start].state == itemAbsent {
 		queue.items[queue.start] = nil
 		queue.start++
 	}
-	if len(queue.items) > 2*int(queue.count) {
+}
+
+func (queue *queue) compact() {
+	if queue.skipAbsent(); len(queue.items) > 2*int(queue.count) {
 		queue.items, queue.start = slices.DeleteFunc(queue.items, func(item *Item) bool { return item == nil || item.state == itemAbsent }), 0
 	}
 	if queue.count == 0 && cap(queue.items) > rebalance.MaxMatchCount {

@@ -166,16 +166,13 @@ func (request *Request) waitFor(selected []Item, units int64) {
 		request.selected[index].setState(itemWatching)
 	}
 	request.selected = selected
-	for index := range selected {
-		item := &selected[index]
-		if units > 0 {
-			item.neededUnits = units
-		}
-		if request.refuter == nil {
-			item.Pool.recordRequest(item.neededUnits)
-		}
+	for index := 0; index < len(selected) && units > 0; index++ {
+		selected[index].neededUnits = units
 	}
 	request.setSuspended(selected[0].IsUnknown || slices.ContainsFunc(selected, Item.isOversized))
+	for index := 0; index < len(selected) && request.refuter == nil && !request.isSuspended; index++ {
+		selected[index].Pool.recordRequest(selected[index].neededUnits)
+	}
 }
 
 func (item Item) isOversized() bool {

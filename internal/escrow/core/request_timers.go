@@ -109,21 +109,22 @@ func (core *Core) checkRequest(request *Request) {
 	if core.reviewRequest(request); request.isCompleted {
 		return
 	}
-	var shortPool *Pool
+	isShort := false
 	for index := range request.selected {
 		item := &request.selected[index]
 		if item.reachableUnits < item.neededUnits {
 			request.complete(Decision{Outcome: OutcomeUnreachable, Pool: item.Pool})
 			return
-		} else if item.shortSince != 0 {
-			shortPool = item.Pool
 		}
+		isShort = isShort || item.shortSince != 0
 	}
-	switch isSuspended := shortPool != nil || request.selected[0].IsUnknown; {
+	switch {
 	case age >= timing.ShardCallTimeout:
 		request.complete(request.explainTimeout())
-	case isSuspended != request.isSuspended && (isSuspended || isStarving):
-		request.setSuspended(isSuspended) // Its reservations would only block other requests.
+	case isShort && !request.isSuspended:
+		request.setSuspended(true) // Its reservations would only block other requests.
+	case request.isSuspended && !request.selected[0].IsUnknown:
+		request.resumeIfFeasible()
 	}
 }
 
@@ -156,7 +157,7 @@ func (item *Item) checkReachableUnits() {
 	case total.isInexact || total.knownUnits >= item.neededUnits || pool.getReach(&total, protocol.ScopePool, nil) != protocol.ReachPartial:
 		item.shortSince = 0
 	case item.shortSince == 0:
-		item.shortSince = now
+		item.shortSince, item.isFeasible = now, false
 	case now-total.reportAge >= item.shortSince:
 		item.reachableUnits = total.knownUnits
 	}

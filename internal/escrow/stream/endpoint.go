@@ -62,13 +62,19 @@ type Config struct {
 // Endpoint holds one leader's sessions. An idle session sends nothing, and costs no time.
 type Endpoint struct {
 	Config
-	now            time.Duration
-	tenure         floor.Tenure
-	sessions       map[topology.ShardID]*Session
-	activeSessions []*Session
+	now             time.Duration
+	tenure          floor.Tenure
+	isTenureCurrent bool
+	sessions        map[topology.ShardID]*Session
+	activeSessions  []*Session
+	// busySessions has the active ones that may need Flush before the next tick.
+	busySessions []*Session
 
 	round   floor.Round
 	horizon floor.Horizon
+	// pendingHorizon omits the open round. It is current unless hasLoweringChange is set.
+	pendingHorizon    floor.Horizon
+	hasLoweringChange bool
 	// inheritedHolders is emptied when the tenure starts. Until then hasTakenOver is false, and no round is stable.
 	inheritedHolders []topology.ShardID
 	hasTakenOver     bool
@@ -83,7 +89,7 @@ type Endpoint struct {
 func NewEndpoint(now time.Duration, config Config) *Endpoint {
 	endpoint := &Endpoint{
 		Config: config, now: now, tenure: floor.NewTenure(now), sessions: map[topology.ShardID]*Session{}, inheritedHolders: config.Log.ListLeaseHolders(),
-		nextTickAt: deadline.Never, nextExpiryAt: deadline.Never, nextSendAt: deadline.Never,
+		hasLoweringChange: true, nextTickAt: deadline.Never, nextExpiryAt: deadline.Never, nextSendAt: deadline.Never,
 	}
 	if failpoint.IsEnabled("leader_forgets_holders") {
 		endpoint.inheritedHolders = nil
@@ -139,8 +145,10 @@ func (endpoint *Endpoint) PollDetector() {
 	if endpoint.now < endpoint.nextTickAt {
 		return
 	}
+	endpoint.hasLoweringChange = true
 	endpoint.activeSessions = slices.DeleteFunc(endpoint.activeSessions, func(session *Session) bool {
 		if session.pollDetector(); !session.isIdle() {
+			session.activate()
 			return false
 		}
 		session.isActive, session.held = false, heldLease{}
@@ -181,28 +189,42 @@ func (endpoint *Endpoint) CloseRound() {
 		}
 		endpoint.inheritedHolders, endpoint.hasTakenOver = nil, true
 	}
-	endpoint.round++
-	endpoint.horizon = floor.NewHorizon(endpoint.round)
-	for _, session := range endpoint.activeSessions {
-		if grantor := &session.grantor; !grantor.lowerings.IsEmpty() {
-			grantor.lowerings.Remove(endpoint.now, grantor.floorAck, grantor.boundAck)
-			endpoint.horizon.Include(&grantor.lowerings)
+	if endpoint.hasLoweringChange {
+		endpoint.pendingHorizon, endpoint.hasLoweringChange = floor.NewHorizon(floor.NoRound), false
+		for _, session := range endpoint.activeSessions {
+			if grantor := &session.grantor; !grantor.lowerings.IsEmpty() {
+				grantor.lowerings.Remove(endpoint.now, grantor.floorAck, grantor.boundAck)
+				endpoint.pendingHorizon.Include(&grantor.lowerings)
+			}
 		}
+	}
+	endpoint.round++
+	for scope, round := range endpoint.pendingHorizon {
+		endpoint.horizon[scope] = min(round, endpoint.round)
 	}
 }
 
 // Flush sends the packets that are due. It has the requirement of CloseRound.
 func (endpoint *Endpoint) Flush() {
-	if endpoint.nextSendAt = deadline.Never; len(endpoint.activeSessions) == 0 {
-		return
-	}
-	endpoint.tenure.Confirm(endpoint.Log.GetConfirmationTime())
-	for _, session := range endpoint.activeSessions {
+	endpoint.nextSendAt, endpoint.isTenureCurrent = deadline.Never, false
+	endpoint.busySessions = slices.DeleteFunc(endpoint.busySessions, func(session *Session) bool {
 		if session.advanceGrantor(); session.getSendTime() <= endpoint.now {
 			session.sendPackets()
 		}
-		endpoint.nextSendAt = min(endpoint.nextSendAt, session.getSendTime())
+		sendAt := session.getSendTime()
+		endpoint.nextSendAt = min(endpoint.nextSendAt, sendAt)
+		session.isBusy = sendAt < endpoint.nextTickAt || session.isGrantorWaiting()
+		return !session.isBusy
+	})
+}
+
+// getTenure reads the log at most once per Flush.
+func (endpoint *Endpoint) getTenure() *floor.Tenure {
+	if !endpoint.isTenureCurrent {
+		endpoint.tenure.Confirm(endpoint.Log.GetConfirmationTime())
+		endpoint.isTenureCurrent = true
 	}
+	return &endpoint.tenure
 }
 
 // GetNextDeadline follows Flush.

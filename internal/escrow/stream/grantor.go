@@ -62,6 +62,7 @@ func (grantor *grantor) isIdle() bool {
 // It returns the round that must be stable before the count falls.
 func (session *Session) LowerFloor(scope protocol.FloorScope) floor.Round {
 	session.grantor.lowerings.Add(scope, session.endpoint.round, session.sender.sequence+1, session.grantor.leaseEndsAt)
+	session.endpoint.hasLoweringChange = true
 	return session.endpoint.round
 }
 
@@ -85,11 +86,14 @@ func (session *Session) advanceGrantor() {
 		grantor.floorAcks.Record(grantor.pendingAcks[0].sequence, grantor.pendingAcks[0].arrivedAt)
 		grantor.pendingAcks = grantor.pendingAcks[1:]
 	}
-	if hasFloorAck, hasBoundAck := grantor.floorAcks.Advance(&endpoint.tenure), grantor.boundAcks.Advance(&endpoint.tenure); hasFloorAck || hasBoundAck {
+	if hasFloorAck, hasBoundAck := confirmReceipt(endpoint, &grantor.floorAcks), confirmReceipt(endpoint, &grantor.boundAcks); hasFloorAck || hasBoundAck {
 		session.replyAt = now
 	}
 	session.updateHolderRow()
-	if grantor.requests.Advance(&endpoint.tenure); session.mayGrantLease() {
+	if session.Usage.Reports > 0 {
+		confirmReceipt(endpoint, &grantor.requests)
+	}
+	if session.mayGrantLease() {
 		request, _ := grantor.requests.GetConfirmed()
 		if request != grantor.echoedRequest && (grantor.echoedRequest == 0 || grantor.leaseEndsAt-now < session.getLeaseDuration()/2) {
 			session.replyAt = now
@@ -98,6 +102,16 @@ func (session *Session) advanceGrantor() {
 	if grantor.hasUnconfirmedAck() || grantor.requests.IsPending() && session.Usage.Reports > 0 {
 		endpoint.requireConfirmation()
 	}
+}
+
+func confirmReceipt[Value ~int64 | ~uint64](endpoint *Endpoint, receipt *floor.Receipt[Value]) (hasChanged bool) {
+	return receipt.IsPending() && receipt.Advance(endpoint.getTenure())
+}
+
+// isGrantorWaiting reports whether a commit, or another peer's acknowledgement, can make a reply due.
+func (session *Session) isGrantorWaiting() bool {
+	grantor := &session.grantor
+	return len(grantor.pendingAcks) > 0 || grantor.hasUnconfirmedAck() || session.Usage.Reports > 0 && (grantor.requests.IsPending() || !session.mayGrantLease())
 }
 
 // updateHolderRow records who may hold a lease, so that a later leader knows whom to wait for.

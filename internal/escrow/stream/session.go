@@ -46,9 +46,9 @@ type Session struct {
 
 	firstHeardAt, heardAt, sentAt, heartbeatAt, replyAt time.Duration
 	// probeSequence is the packet whose reply measures RoundTrip, or 0.
-	probeSequence uint64
-	probeSentAt   time.Duration
-	isActive      bool
+	probeSequence    uint64
+	probeSentAt      time.Duration
+	isActive, isBusy bool
 }
 
 // heldLease is from the last accepted packet. endsAt is 0 if that had none.
@@ -89,6 +89,9 @@ func (session *Session) WasDelivered(link Link) bool {
 func (session *Session) GetReportTime() time.Duration { return session.held.reportedAt }
 
 func (session *Session) activate() {
+	if !session.isBusy {
+		session.isBusy, session.endpoint.busySessions = true, append(session.endpoint.busySessions, session)
+	}
 	if !session.isActive {
 		session.isActive, session.endpoint.activeSessions = true, append(session.endpoint.activeSessions, session)
 		session.endpoint.nextTickAt = min(session.endpoint.nextTickAt, session.endpoint.getTickAfterNow())
@@ -207,7 +210,10 @@ func (session *Session) handleReply(packet *protocol.StreamPacket) {
 	if session.sender.handleReply(packet) {
 		session.heartbeatAt, session.probeSequence = 0, 0
 	}
-	session.grantor.floorAck, session.grantor.boundAck = max(session.grantor.floorAck, packet.FloorAck), max(session.grantor.boundAck, packet.BoundAck)
+	if grantor := &session.grantor; packet.FloorAck > grantor.floorAck || packet.BoundAck > grantor.boundAck {
+		grantor.floorAck, grantor.boundAck = max(grantor.floorAck, packet.FloorAck), max(grantor.boundAck, packet.BoundAck)
+		session.endpoint.hasLoweringChange = true
+	}
 	if session.probeSequence != 0 && session.sender.delivered >= session.probeSequence {
 		// A reply may have waited for a tick, so a longer sample counts little.
 		sample := session.endpoint.now - session.probeSentAt
