@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
@@ -163,7 +162,7 @@ func (node *Node) handleEvents(now engine.Time, group *events) {
 		callCount += submitted.remainingCount
 		node.engine.SubmitGroup(now, &submitted.group)
 	}
-	node.thread.recordIteration(now.Monotonic, callCount, runtime.NumCPU())
+	node.thread.recordIteration(now.Monotonic, callCount)
 }
 
 func (node *Node) sendPacket(to topology.NodeID, packet *protocol.Packet) {

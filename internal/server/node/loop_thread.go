@@ -10,8 +10,8 @@ import (
 const (
 	minBulkCallCount = 256
 	bulkDuration     = 100 * time.Millisecond
-	// minBulkCoreCount excludes machines on which the loop shares its core's cache with all other work.
-	minBulkCoreCount = 4
+	// With fewer threads the loop shares its cache with all other work, and handing them over costs more.
+	minBulkThreadCount = 4
 )
 
 // loopThread keeps the event loop on one thread while calls arrive in bulk. Only the owner of the loop uses it.
@@ -22,8 +22,8 @@ type loopThread struct {
 	isLocked   bool
 }
 
-func (thread *loopThread) recordIteration(now time.Duration, callCount, coreCount int) {
-	if callCount >= minBulkCallCount && coreCount >= minBulkCoreCount {
+func (thread *loopThread) recordIteration(now time.Duration, callCount int) {
+	if callCount >= minBulkCallCount && runtime.GOMAXPROCS(0) >= minBulkThreadCount {
 		thread.bulkUntil = now + bulkDuration
 	}
 	thread.isRequired = now < thread.bulkUntil
