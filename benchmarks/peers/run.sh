@@ -6,7 +6,7 @@ usage='usage: run.sh [-i] [-r RUNS] [-s "SYSTEM..."] [GROUP...] [-- DRIVER_FLAG.
   -i     install Valkey and PostgreSQL from conda-forge into build/peers/env, with micromamba
   -r     runs of each configuration (default 3)
   -s     any of escrowd, postgres, valkey and tigerbeetle (default: the first three)
-  GROUP  any of single, batched, hot, stored, copies and regions (default: single batched)'
+  GROUP  any of single, batched, holds, threads, hot, stored, copies and regions (default: single batched)'
 
 repository=$(cd "$(dirname "$0")/../.." && pwd)
 output_directory=$repository/build/peers
@@ -48,6 +48,9 @@ measure() {
 # Unlike the default capacity, this one never sells out, so every decision is a grant.
 large_capacity=(-capacity 1000000000000)
 escrowd_batches=(-escrowd-mode shard -callers 16 -batch 768)
+client_batches=(-callers 48 -batch 768)
+tigerbeetle_batches=(-callers 8 -tigerbeetle-clients 8 -batch 8189)
+holds=(-hold-ttl 1s -warmup 2s)
 
 measure_group() {
   case $1 in
@@ -64,8 +67,18 @@ measure_group() {
     measure throughput batch/escrowd-any escrowd "${escrowd_batches[@]}" -escrowd-mode any
     measure throughput batch/escrowd-home escrowd "${escrowd_batches[@]}" -escrowd-mode home
     measure throughput batch/valkey valkey -batch 16 -valkey-ack-interval 1ms
-    measure throughput batch/escrowd-go escrowd -callers 4096
-    measure throughput batch/tigerb tigerbeetle -callers 4 -tigerbeetle-clients 4 -batch 8189
+    measure throughput batch/escrowd-go escrowd "${client_batches[@]}"
+    measure throughput batch/escrowd-4096 escrowd -callers 4096
+    measure throughput batch/tigerb tigerbeetle "${tigerbeetle_batches[@]}"
+    ;;
+  holds)
+    measure throughput holds/escrowd escrowd "${large_capacity[@]}" "${holds[@]}" "${client_batches[@]}"
+    measure throughput holds/tigerb tigerbeetle "${large_capacity[@]}" "${holds[@]}" "${tigerbeetle_batches[@]}"
+    ;;
+  threads)
+    for thread_count in 1 4; do
+      measure throughput "batch/threads-$thread_count" escrowd "${large_capacity[@]}" "${client_batches[@]}" -escrowd-threads "$thread_count"
+    done
     ;;
   hot)
     measure throughput single/400-pools escrowd "${large_capacity[@]}" -hot-share 0.0025
@@ -96,7 +109,7 @@ while (($# > 0)) && [[ $1 != -- ]]; do
   -i) should_install=true ;;
   -r) run_count=${2:-} && shift ;;
   -s) systems=${2:-} && shift ;;
-  single | batched | hot | stored | copies | regions) groups+=("$1") ;;
+  single | batched | holds | threads | hot | stored | copies | regions) groups+=("$1") ;;
   *) exit_with_usage "argument=$1 is not an option or a group" ;;
   esac
   shift || exit_with_usage 'the last option needs a value'
