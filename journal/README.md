@@ -22,7 +22,7 @@ Each entry records one decision or bug: the problem, the options with their numb
 | [Keeping the units where the buyers are](placement.md) | Free units follow recent demand or an operator's weights, so that a site that is cut off can keep selling. | Yes |
 | [Availability reads from tables of changes](availability-tables.md) | Each reader keeps a table of all pools, which shards update with their changes. | Yes, but it cannot follow the record on-sale |
 | [Recovery under a fixed fault model](recovery-fault-model.md) | Restored and empty disks confirm nothing, under a fixed list of faults instead of ever more special cases. | Yes |
-| [Retiring a silent witness](witness-retirement.md) | A witness that has been silent for 15 s is retired by a logged step, so that a long-dead node stops no site after a power loss. | Yes |
+| [Retiring a silent witness](witness-retirement.md) | A witness that has been silent for 15 s is retired by a logged step, so that a long-dead node stops no site after a power loss. A site that is cut off retires no remote witness. | Yes |
 | [Off-site copies, backups and remote durability](off-site-copy.md) | Each shard's record log is copied to another site, and a write can wait for that copy. | Yes |
 | [Recovering from lost commits](settlement.md) | A shard that may have lost commits restarts owning nothing, and the shop's records decide what was sold. | Yes, but the next entry replaces its file of calls |
 | [Settling from each order's state](settlement-from-states.md) | The shop gives each order's last state and version, so that a settlement infers no history. | Yes |

@@ -20,10 +20,10 @@ The loss needs a forbidden restore, a snapshot from within the absence, no other
 | A poll gives up on a witness after a timeout | It cannot tell a witness that died with the restore from one that has long been dead, and loses what that witness knows (`bug_poll_timeout_retires`) |
 | The witnesses, or the voters outside their log, record the absence | By argument: it needs its own ordering across leaders, and its own way to reach a lagging voter. A readmission that is no commit does not halt earlier disks (`bug_readmission_is_no_commit`) |
 | A row of the shard | By argument: the commit index lags on disk, so a poll would have to read unapplied batches |
-| Retire a witness only while most others respond | By argument: a site could then not resume after its only other site was destroyed, which looks like a cut |
+| Retire a witness only while most others respond | By argument: two dead nodes of three would still stop a site. [The review](#review) added that one must respond |
 | **A membership change with the same members** | Chosen. A membership is already ordered, synced when it is applied, spread by polls and reported to witnesses, and polls already read the pending ones |
 
-The rule is 19 of [recovery](../spec/recovery.md), and `retirement.pml` is its model, with 11 seeded bugs. It uses the timeout after which a voter is replaced, so that seeds and fault sequences, which shorten that, exercise it too.
+The rule is 19 of [recovery](../spec/recovery.md), and `retirement.pml` is its model, with 12 seeded bugs. It uses the timeout after which a voter is replaced, so that seeds and fault sequences, which shorten that, exercise it too.
 A retired witness still gets reports and polls, and has a second to contradict. Retirement only removes its right to be waited for.
 
 Reports cannot detect every silence, since a poll also waits for nodes that get none. A poll request as the probe would have made those nodes witnesses, because a leader responds to an unknown record with a report.
@@ -38,7 +38,41 @@ and two tests of necessary stalls resumed: such a witness may have been readmitt
 
 `TestLongAbsentWitnessCanHoldTheOnlyRecord` was the proof above, and is now the expected failure `TestAssumptionRetiredWitnessHoldsTheOnlyRecord`. Four tests bound that loss: the witness is readmitted before the snapshot, or
 its readmission is on another witness's record, or it responds to the poll, or it returns later and halts the shard. The stall oracle permits no wait for a node that has been stopped throughout one timeout of a fault-free leader (`absence.go`).
-The loss oracle of the fault sequences omits a witness that is retired on the restored disks and unreachable at the restore.
+The loss oracle of the fault sequences omits a local witness that is retired on the restored disks and unreachable at the restore.
+
+## Review
+
+This review is model-labelled, by a model that did not write the change.
+
+**The replaced test cannot pass beside any rule that resumes.** Take two histories in which a witness has been dead for a minute, and the volumes are saved. In the first, the voters lose power at that instant.
+In the second, a cut begins, the witness returns on their side, they sell, all four stop, and the voters are rolled back. The voters start on the same bytes. Every other running node has received the same messages, since the cut hid all that differs.
+So a rule decides alike in both, and the first must resume. It could only keep the second from happening:
+
+| Rule | Why the test still fails |
+| --- | --- |
+| Readmit a witness before it gets a report | It is so in effect, but the rollback undoes the readmission too |
+| Readmit it only once another witness has saved that step | It then gets no record during the cut, and the same sale is lost without any |
+| Stop selling while a retired witness responds during a cut | A node's return would stop a site that sells without it, and the test requires the sale |
+| Choose a replacement witness | The cut hides the sale from that one too |
+| Retire only while three remote witnesses remain | It passes on the test's layout only because that layout then never resumes. The loss moves to three sites |
+
+The earlier release also lost that sale if the witness stayed dead throughout the cut (`TestAssumptionVolumeRestoreAfterACut`).
+
+**The first version lost more than that proof requires.** A site that was cut off for 15 s retired all of its remote witnesses, so its snapshots from that time needed none. On real processes, with two sites:
+a cut of 18 s, a snapshot, the heal, a sale of all 90 units that every witness recorded, and a rollback during another cut. The site sold a 91st unit. Links fail several times a week, and every earlier release waited here.
+The fault sequences would have accepted that at any depth, because their oracle excused whatever the disks had retired.
+
+**So a node of another site is now retired only while a witness in another site responds** (`isolated_leader_retires_witnesses`). One is therefore always awaited, and a sale that has reached every live witness is never lost by a retirement.
+That witness must respond in the last quarter of the silence. Pings have different phases, so with a margin of an eighth, a cut still retired two of three witnesses (`TestCutRetiresNoRemoteWitnessAtAnyPingPhase`).
+The oracle now excuses no remote witness. With that, `cut-site,wait,back-up,heal,cut-site,REBOOT-AND-RESTORE-SITE` fails under the failpoint.
+
+The cost is a stall that every release has had: a site that loses power while it reaches no remote witness waits for one, or for a vouch. In a cluster of two sites that includes the other site's destruction, until its recovery.
+That looks like the rollback above, and a stall is better than an oversell. The case "the only other site" of `TestPowerLossDoesNotWaitForLongDeadNodes` became "all but one remote node".
+
+One added site is exempt. Its witnesses are in no read quorum, so the first site resumed without them before rule 17, and a site can be in the configuration for days before it starts.
+`TestAssumptionOnlyAddedSiteIsRetiredOnSnapshots` is the loss that this leaves.
+
+On real processes, a site also served 0.1 to 1.6 s after each of 19 power losses that followed a voter swap, a drain, an added site, a recovery, a wiped witness or the upgrade, most of them beside dead nodes.
 
 ## Results
 

@@ -5,10 +5,13 @@
  *
  * Properties: restored voters resume only if each witness that was sent a later state is unresponsive, and had been retired and
  * not heard from again at the snapshot. They do not resume if witnesses respond and none has a record. Intact voters resume if
- * each witness responds with a record, or has been down since before its retirement.
+ * each witness responds with a record, or has been down since before its retirement. Remote witnesses are retired only while another
+ * responds, so restored voters never resume if all of them were sent a later state.
  */
 mtype = {
   correct,
+  correct_for_local_witnesses,
+  bug_last_witness_retired,
   bug_poll_timeout_retires,
   bug_witness_not_retired,
   bug_retirement_not_synced,
@@ -56,12 +59,14 @@ inline end_poll(disk_committed, disk_latest, later_records) {
 }
 
 #define CAN_PROPOSE (latest == committed && index < MAX_INDEX)
+#define ARE_LOCAL (is(correct_for_local_witnesses) || is(bug_responding_retired_witness_skipped))
+#define HAS_REFERENCE (running & ~committed || ARE_LOCAL || is(bug_last_witness_retired))
 
 #define witness_steps(w) \
   :: d_step { running & w -> running = running & ~w } \
   :: d_step { !(running & w) -> running = running | w; silent = silent & ~w; long_dead = long_dead & ~w } \
   :: d_step { has_record & w -> has_record = has_record & ~w; ahead = ahead & ~w; informed = informed & ~w } \
-  :: d_step { !(running & w) && !(committed & w) && CAN_PROPOSE -> /* the timeout ends */ \
+  :: d_step { !(running & w) && !(committed & w) && CAN_PROPOSE && HAS_REFERENCE -> /* the timeout ends */ \
        silent = silent | w; \
        if :: is(bug_witness_not_retired) -> long_dead = long_dead | w :: else -> propose(committed | w, 1) fi } \
   :: d_step { running & committed & w && CAN_PROPOSE -> /* a pong arrives */ \
@@ -89,6 +94,7 @@ init {
   :: d_step { snapshot_index > 0 -> /* a rollback */
        end_poll(snapshot_committed, snapshot_latest, ahead);
        assert(!may_resume || (informed & (running | ~snapshot_excused)) == 0);
+       assert(!may_resume || informed != ALL || ARE_LOCAL);
        assert(!may_resume || running == 0 || (running & has_record) != 0);
        assert(!may_resume || informed == 0 || !is(reach_loss_beside_retired_witness)) }
   od

@@ -154,6 +154,7 @@ var failpoints = []entry{
 	{"vouch_ignores_move", "replication/shard", "TestVouchForMovedCopiesNeedsAWitness"},
 	{"witness_not_retired", "testing/sim", "TestPowerLossDoesNotWaitForLongDeadNodes"},
 	{"witness_not_readmitted", "testing/sim", "TestReadmittedWitnessCanHoldTheOnlyRecord"},
+	{"isolated_leader_retires_witnesses", "testing/sim", "TestSnapshotsFromALongCutWaitForTheOtherSites"},
 	{"responding_retired_witness_skipped", "replication/shard", "TestWipedInitialVoterDoesNotEchoTheVotersAsTheirWitness"},
 	{"unresponsive_spare_skipped", "testing/sim", "TestRestoredFormerVotersWaitForTheirReplacements"},
 	{"unresponsive_substitutes_skipped", "testing/sim", "TestWitnessesThatMissedTheirDrainConfirmNothing"},

@@ -20,7 +20,8 @@ type WitnessMonitor struct {
 	// monitoredSince holds the time at which each node was first selected in this term.
 	monitoredSince map[topology.NodeID]time.Duration
 	nextPing       time.Duration
-	nodes          []topology.NodeID
+	// references is the subset of nodes that listReferenceWitnesses returns.
+	nodes, references []topology.NodeID
 }
 
 // Update returns the nodes that the next membership should retire, and those to ping now. pongTimes holds the last response of each node.
@@ -31,19 +32,45 @@ func (monitor *WitnessMonitor) Update(s *State, pongTimes map[topology.NodeID]ti
 	if isPingDue {
 		monitor.nextPing = now + timeout/pingsPerTimeout
 		monitor.selectNodes(s.listAwaitedNodes(), now)
+		monitor.references = s.listReferenceWitnesses()
 	}
+	var lastReferencePong time.Duration
+	for _, id := range monitor.references {
+		lastReferencePong = max(lastReferencePong, pongTimes[id])
+	}
+	isReferenceNeeded := false
 	for _, id := range monitor.nodes {
 		pongTime, since := pongTimes[id], monitor.monitoredSince[id]
-		wasRetired, silence := slices.Contains(current.RetiredWitnesses, id), now-max(pongTime, since)
-		if isPingDue && (wasRetired || silence >= timeout/2) {
+		wasRetired, silentSince := slices.Contains(current.RetiredWitnesses, id), max(pongTime, since)
+		isSuspected := now-silentSince >= timeout/2
+		if isPingDue && (wasRetired || isSuspected) {
 			pinged = append(pinged, id)
 		}
-		if wasRetired && (pongTime <= since || failpoint.IsEnabled("witness_not_readmitted")) ||
-			silence >= timeout && !slices.Contains(group.ListNodes(current.Voters), id) && !failpoint.IsEnabled("witness_not_retired") {
+		hasFailed := now-silentSince >= timeout && !slices.Contains(group.ListNodes(current.Voters), id)
+		if len(monitor.references) > 0 && id.GetSiteIndex() != s.Shard.GetSiteIndex() {
+			// The last pongs before a cut are about half of the timeout apart.
+			hasFailed = hasFailed && lastReferencePong-silentSince >= timeout*3/4
+			isReferenceNeeded = isReferenceNeeded || isSuspected && !wasRetired
+		}
+		if wasRetired && (pongTime <= since || failpoint.IsEnabled("witness_not_readmitted")) || hasFailed && !failpoint.IsEnabled("witness_not_retired") {
 			retired = append(retired, id)
 		}
 	}
+	if isPingDue && isReferenceNeeded {
+		pinged = slices.Compact(slices.Sorted(slices.Values(append(pinged, monitor.references...))))
+	}
 	return retired, pinged
+}
+
+// listReferenceWitnesses returns the witnesses of other sites, one of which must respond for a node there to be retired. So one is
+// always awaited, and a snapshot from a cut skips none. It is empty if they are all in one added site, which no read quorum includes.
+func (s *State) listReferenceWitnesses() []topology.NodeID {
+	remote, late := s.Witnesses.Remote, s.Witnesses.Late
+	hasTwoAddedSites := len(late) > 0 && late[0].GetSiteIndex() != late[len(late)-1].GetSiteIndex()
+	if len(remote) == 0 && !hasTwoAddedSites || failpoint.IsEnabled("isolated_leader_retires_witnesses") {
+		return nil
+	}
+	return slices.Concat(remote, late)
 }
 
 func (monitor *WitnessMonitor) selectNodes(nodes []topology.NodeID, now time.Duration) {
@@ -67,7 +94,7 @@ func (s *State) isRetired(id topology.NodeID) bool {
 }
 
 // excludeRetired keeps the retired witnesses that have responded. One that has no record may have lost it after a readmission.
-// If no remote witness is left, the local ones confirm, as in a cluster of one site.
+// If only the witnesses of added sites are left, the local ones confirm, as in a cluster of one site.
 func (s *State) excludeRetired(witnesses WitnessSet) WitnessSet {
 	isExcluded := func(id topology.NodeID) bool {
 		return s.isRetired(id) && (!s.HasWitnessResponded(id) || !s.WitnessHasRecord[id] && failpoint.IsEnabled("responding_retired_witness_skipped"))

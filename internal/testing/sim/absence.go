@@ -39,7 +39,7 @@ func (node *node) trackAbsence() {
 		cluster := simulator.cluster
 		for _, id := range cluster.ListShards() {
 			if !node.isLongDead(id) && !slices.Contains(slices.Concat(simulator.listVoterSets(id)...), node.id) {
-				simulator.trackFaultFreeLeader(id, period, func() { tracked.layouts[id] = cluster })
+				simulator.trackFaultFreeLeader(id, period, simulator.needsRemoteContact(id, node.id), func() { tracked.layouts[id] = cluster })
 			}
 		}
 		simulator.Schedule(period, beginPeriod)
@@ -47,24 +47,36 @@ func (node *node) trackAbsence() {
 	simulator.Schedule(retirementSlack/2, beginPeriod) // After any failover.
 }
 
+// needsRemoteContact reports whether a shard must be in contact with another site in order to retire a node.
+func (simulator *Simulator) needsRemoteContact(id topology.ShardID, node topology.NodeID) bool {
+	cluster := simulator.cluster
+	hasOnlyOneAddedSite := len(cluster.Sites) == 2 && len(cluster.LimitToMapVersion(cluster.GetShardMapVersion(id)).Sites) == 1
+	return node.GetSiteIndex() != id.GetSiteIndex() && !hasOnlyOneAddedSite
+}
+
 // trackFaultFreeLeader calls onSuccess if one leader keeps the same voters, and contact with a majority of them, for period.
-func (simulator *Simulator) trackFaultFreeLeader(id topology.ShardID, period time.Duration, onSuccess func()) {
+// If needsRemoteContact is set, it must also keep contact with a remote witness.
+func (simulator *Simulator) trackFaultFreeLeader(id topology.ShardID, period time.Duration, needsRemoteContact bool, onSuccess func()) {
 	before, term := simulator.getGroup(id).status, simulator.committed.getShard(id).term
 	if !simulator.hasLeadership(id) || len(before.OutgoingVoters) > 0 {
 		return
 	}
-	tracked := &contact{leader: simulator.nodes[simulator.GetLeader(id)].process}
-	for _, voter := range before.Voters {
-		if process := simulator.nodes[voter].process; process != nil {
-			tracked.peers = append(tracked.peers, process)
+	trackContact := func(peers []topology.NodeID) *contact {
+		tracked := &contact{leader: simulator.nodes[simulator.GetLeader(id)].process}
+		for _, peer := range peers {
+			if process := simulator.nodes[peer].process; process != nil {
+				tracked.peers = append(tracked.peers, process)
+			}
 		}
+		tracked.dropSeparatedPeers((*process).isFaultFree)
+		simulator.absenceContacts = append(simulator.absenceContacts, tracked)
+		return tracked
 	}
-	tracked.dropSeparatedPeers((*process).isFaultFree)
-	simulator.absenceContacts = append(simulator.absenceContacts, tracked)
+	voters, witnesses := trackContact(before.Voters), trackContact(simulator.listRemoteWitnesses(id))
 	simulator.Schedule(period, func() {
-		simulator.absenceContacts = simulator.absenceContacts[1:]
-		if 2*len(tracked.peers) > len(before.Voters) && simulator.hasLeadership(id) && simulator.committed.getShard(id).term == term &&
-			slices.Equal(simulator.getGroup(id).status.Voters, before.Voters) {
+		simulator.absenceContacts = simulator.absenceContacts[2:]
+		if 2*len(voters.peers) > len(before.Voters) && (!needsRemoteContact || len(witnesses.peers) > 0) &&
+			simulator.hasLeadership(id) && simulator.committed.getShard(id).term == term && slices.Equal(simulator.getGroup(id).status.Voters, before.Voters) {
 			onSuccess()
 		}
 	})

@@ -97,7 +97,7 @@ func (run *sequenceRun) isLossPermitted(id topology.ShardID) bool {
 }
 
 // canDetectLoss reports whether a commit that the restored disks lack is known to a witness or an undrained node of site 0.
-// Of these, only an initial node that is no witness, and a witness that those disks have retired, must be reachable.
+// Of these, only an initial node that is no witness, and a local witness that those disks have retired, must be reachable.
 func (run *sequenceRun) canDetectLoss(id topology.ShardID) bool {
 	hasEvidence := func(node *node) bool {
 		bootCount, hadWatermark := run.disaster.watermarkBootCounts[replicaKey{node.id, id}]

@@ -49,7 +49,7 @@ type siteCopy struct {
 	restoreSecondSite func()
 	// lastIndexes holds the end of each shard's longest log.
 	lastIndexes map[topology.ShardID]uint64
-	// retiredWitnesses holds those of each shard's committed membership.
+	// retiredWitnesses holds the local ones of each shard's committed membership.
 	retiredWitnesses []replicaKey
 }
 
@@ -172,7 +172,9 @@ func (run *sequenceRun) copySite(copyDisk func(topology.NodeID) (restore func())
 	})
 	for _, id := range run.listSiteShards(0) {
 		for _, node := range run.getGroup(id).status.RetiredWitnesses {
-			copied.retiredWitnesses = append(copied.retiredWitnesses, replicaKey{node, id})
+			if node.GetSiteIndex() == 0 { // No action gives a commit to a retired remote witness alone.
+				copied.retiredWitnesses = append(copied.retiredWitnesses, replicaKey{node, id})
+			}
 		}
 	}
 	if len(run.cluster.Sites) == 3 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
 // retirementDelay is the time from a node's failure within which every serving shard retires it.
@@ -39,7 +40,7 @@ func TestPowerLossDoesNotWaitForLongDeadNodes(t *testing.T) {
 	}{
 		"remote witness":          {Config{ShardCounts: []int{3, 3, 3}}, listNodeIDs(1, 1)},
 		"most remote witnesses":   {Config{ShardCounts: []int{3, 6}}, listNodeIDs(1, 0, 2)},
-		"the only other site":     {Config{ShardCounts: []int{4, 3}}, listNodeIDs(1, 0, 1, 2)},
+		"all but one remote node": {Config{ShardCounts: []int{4, 3}}, listNodeIDs(1, 0, 1)},
 		"a site and a node":       {Config{ShardCounts: []int{3, 5, 3}}, append(listNodeIDs(1, 0, 1, 2, 3, 4), topology.MakeNodeID(2, 0))},
 		"three substitutes":       {Config{ShardCounts: []int{3, 9}}, listNodeIDs(1, 3, 5, 7)},
 		"the only local witness":  {Config{ShardCounts: []int{4}}, listNodeIDs(0, 3)},
@@ -68,6 +69,94 @@ func TestPowerLossDoesNotWaitForLongDeadNodes(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The witnesses of other sites have the grant on record, and are unreachable at the restore.
+func TestSnapshotsFromALongCutWaitForTheOtherSites(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		shardCounts    []int
+		addedSiteCount int
+		deadNodes      []topology.NodeID
+	}{
+		"two sites":             {shardCounts: []int{3, 3}},
+		"five sites":            {shardCounts: []int{3, 3, 3, 3, 3}},
+		"two added sites":       {shardCounts: []int{3}, addedSiteCount: 2},
+		"one remaining witness": {shardCounts: []int{3, 3}, deadNodes: listNodeIDs(1, 0, 1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario := newScenario(t, Config{ShardCounts: test.shardCounts}, 9000)
+			for range test.addedSiteCount {
+				scenario.AddSite(3)
+				scenario.finishGrowth()
+			}
+			scenario.grantAndWaitForReports()
+			scenario.config.SkipsStateChecks = true
+			scenario.stopAndBackUp((*Simulator).Crash, test.deadNodes)
+			scenario.RunFor(retirementDelay + time.Second)
+			heal := scenario.Partition(initialVoters)
+			scenario.RunFor(2 * retirementDelay)
+			restoreOld := scenario.BackUpDisks(initialVoters)
+			heal()
+			scenario.RunFor(3 * time.Second)
+			grant := scenario.grantAtShard(0, 5)
+			scenario.RunFor(witnessDelay)
+			scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+			restoreOld()
+			heal = scenario.Partition(initialVoters)
+			scenario.startNodes(initialVoters)
+			scenario.requireNoLoss(0, grant)
+			scenario.expectStoppedShard(0, "waiting for witnesses=")
+			heal()
+			scenario.requireNoLoss(0, grant)
+			scenario.expectStoppedShard(0, "halted")
+		})
+	}
+}
+
+// A restart gives one witness another ping phase than the others, so that their timeouts end at different times.
+func TestCutRetiresNoRemoteWitnessAtAnyPingPhase(t *testing.T) {
+	t.Parallel()
+	scenario, witness := newScenario(t, Config{ShardCounts: []int{3, 3}}, 9000), topology.MakeNodeID(1, 0)
+	for delay := 2 * time.Second; delay < defaultReplacementTimeout*3/4; delay += time.Second {
+		scenario.Kill(witness)
+		scenario.RunFor(retirementDelay + delay)
+		scenario.Start(witness)
+		scenario.RunFor(delay)
+		heal := scenario.Partition(initialVoters)
+		scenario.RunFor(retirementDelay)
+		scenario.requireRetiredWitnesses()
+		heal()
+		scenario.RunFor(3 * time.Second)
+	}
+}
+
+func TestSequenceWithABackupFromALongCutLosesNothing(t *testing.T) {
+	t.Parallel()
+	checkDetectedDisaster(t, "3,3", "cut-site,wait,back-up,heal,cut-site,REBOOT-AND-RESTORE-SITE")
+}
+
+// The restored voters cannot tell this from a power loss beside an added site that has long been dead, or has never started.
+func TestAssumptionOnlyAddedSiteIsRetiredOnSnapshots(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, lossSymptom, func(t *testing.T) {
+		scenario := newScenario(t, Config{ShardCounts: []int{3}}, 9000)
+		scenario.AddSite(3)
+		scenario.finishGrowth()
+		scenario.config.SkipsStateChecks = true
+		heal := scenario.Partition(initialVoters)
+		scenario.RunFor(retirementDelay + time.Second)
+		restoreOld := scenario.BackUpDisks(initialVoters)
+		heal()
+		grant := scenario.grantAtShard(0, 5)
+		scenario.RunFor(witnessDelay)
+		scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+		restoreOld()
+		scenario.Partition(initialVoters)
+		scenario.startNodes(initialVoters)
+		scenario.requireNoLoss(0, grant)
+	})
 }
 
 func TestRespondingNodesAreNeverRetired(t *testing.T) {
