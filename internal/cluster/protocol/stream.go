@@ -41,6 +41,8 @@ type LinkRecord struct {
 	Report   LinkReport
 	Totals   LinkTotals
 	Details  *LinkDetails
+	// NewDemandUnits is what a member was asked for since its last record to its broker: see spec/placement.md. It is not repeated.
+	NewDemandUnits int64
 }
 
 // FloorScope is the set of shards that a query or a report is about.

@@ -327,8 +327,8 @@ func (z *LinkQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LinkRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBytes(o, z.Pool)
 	o, err = z.Query.MarshalMsg(o)
 	if err != nil {
@@ -375,6 +375,7 @@ func (z *LinkRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.NewDemandUnits)
 	return
 }
 
@@ -570,6 +571,14 @@ func (z *LinkRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NewDemandUnits, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NewDemandUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -596,6 +605,7 @@ func (z *LinkRecord) Msgsize() (s int) {
 		}
 		s += z.Details.Limit.Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 

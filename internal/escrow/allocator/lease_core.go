@@ -125,7 +125,8 @@ func (leaseCore) isWaiting(pool *pool, caller Caller) bool {
 }
 
 func (core leaseCore) initPool(pool *pool) {
-	pool.leasePool = &leasePool{rights: broker.NewPool(core.tree, pool.name, pool.account)}
+	pool.leasePool = &leasePool{}
+	pool.rights.Init(core.tree, pool.name, pool.account)
 	if pool.account != nil && pool.account.GetRow().IsLeased {
 		core.pools.getProof(pool) // The leases of earlier terms apply before anything lowers the count.
 	}
@@ -149,7 +150,9 @@ func (leaseCore) isDistributed(pool *pool) bool { return pool.rights.IsDistribut
 
 func (leaseCore) isScarce(pool *pool) bool { return pool.rights.IsScarce() }
 
-func (core leaseCore) followChildren(pool *pool) { pool.rights.FollowChildren(core.now.Monotonic) }
+func (core leaseCore) followChildren(pool *pool) {
+	pool.rights.Placement.FollowChildren(core.now.Monotonic)
+}
 
 func (core leaseCore) reviewSale(pool *pool) { core.decider.rejectWaitersIfClosed(pool) }
 
@@ -205,6 +208,6 @@ func (core leaseCore) endDeletedPool(pool *pool) {
 	core.releaser.failDecrements(pool)
 	core.releaser.discardDetachedHandoffs(pool)
 	pool.proof = nil // Its leases stay true, because no unit of this shard can be granted any more.
-	pool.rights.EndPlacement()
+	pool.rights.Placement.EndPlacement()
 	core.pools.placeAncestors(pool)
 }

@@ -55,9 +55,9 @@ func (calls *callTable) restartSales(pool *pool) {
 
 // placeAncestors passes a new placement call on, since a cut-off site needs the units of every ancestor too.
 func (pools *poolTable) placeAncestors(pool *pool) {
-	if pool.rights.TakeNewCall() {
+	if pool.rights.Placement.TakeNewCall() {
 		for _, ancestor := range pool.account.GetAncestors() {
-			pools.touchPool(ancestor).rights.FollowDescendant(pools.now.Monotonic, &pool.rights)
+			pools.touchPool(ancestor).rights.Placement.FollowDescendant(pools.now.Monotonic, &pool.rights.Placement)
 		}
 	}
 }

@@ -45,7 +45,7 @@ func newStreamCore(allocator *Allocator) *streamCore {
 	host := &streamCore{Allocator: allocator}
 	host.units = core.New(allocator.now.Monotonic, core.Config{
 		Cluster: allocator.servingCluster, Shard: allocator.shard, Term: allocator.Log.GetTerm(), Host: host, Log: streamLog{allocator.outbox},
-		Detector: allocator.outbox, Send: allocator.outbox.sendStreamPacket, Counters: allocator.Counters,
+		Detector: allocator.outbox, Send: allocator.outbox.sendStreamPacket, SendPlacement: host.sendPlacement, Counters: allocator.Counters,
 	})
 	return host
 }
@@ -62,7 +62,7 @@ func (host *streamCore) receiveEnvelope(envelope *protocol.Envelope) {
 	for index := range envelope.PoolNotices {
 		host.handlePoolNotice(envelope.From, &envelope.PoolNotices[index])
 	}
-	if envelope.Stream == nil {
+	if host.receivePlacements(envelope); envelope.Stream == nil {
 		return
 	}
 	if err := host.units.Receive(envelope.From, envelope.Term, envelope.Stream); err != nil && host.err == nil {
@@ -155,8 +155,6 @@ func (*streamCore) isDistributed(pool *pool) bool { return pool.units.IsDistribu
 
 func (*streamCore) isScarce(pool *pool) bool { return pool.units.IsScarce() }
 
-func (*streamCore) followChildren(*pool) {}
-
 func (*streamCore) isWaiting(pool *pool, caller Caller) bool {
 	return slices.ContainsFunc(pool.units.ListRequests(), func(request *core.Request) bool { return request.Owner.(*call).caller == caller })
 }
@@ -174,6 +172,7 @@ func (host *streamCore) restartRequests(pool *pool, isSelected func(*call) bool)
 func selectAllCalls(*call) bool { return true }
 
 func (host *streamCore) reviewSale(pool *pool) {
+	pool.units.ReviewPlacement()
 	if pool.units.HasRequests() && !failpoint.IsEnabled("waiter_outlives_close") {
 		host.decider.watchClosing(pool)
 		host.restartRequests(pool, func(parked *call) bool {

@@ -162,6 +162,7 @@ func (*streamCore) applySettlement(pool *pool, settlements []protocol.Settlement
 	}
 	if surplus := pool.account.GetFree() - previousFreeUnits; surplus > 0 {
 		pool.units.Distribute(surplus, pool.account.GetSale().GetPlacement().SiteWeights)
+		pool.units.PlaceSurplus()
 	}
 	pool.units.AnnounceChanges()
 }

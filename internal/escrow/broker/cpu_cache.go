@@ -9,7 +9,6 @@ func (pool *Pool) PrefetchState(depth int) {
 		cpucache.LoadObject(pool.Account)
 		cpucache.LoadSlice(pool.inbound)
 		cpucache.LoadSlice(pool.outbound)
-		cpucache.LoadObject(pool.placement.rounds)
 	case 2:
 		cpucache.LoadSlice(pool.Account.GetLinks())
 	case 3:

@@ -11,7 +11,7 @@ import (
 func (pool *Pool) ResetDemands() {
 	pool.requestedUnits = rate.NewEstimator(attemptTimeConstant)
 	pool.outflow, pool.netOutflow = rate.NewEstimator(outflowTimeConstant), rate.NewEstimator(outflowTimeConstant)
-	pool.placement.demand, pool.placement.newUnits = rate.History{}, 0
+	pool.Placement.ResetDemand()
 	pool.dropInbound(func(demand inboundDemand) bool { return demand.LacksAccount })
 	pool.outbound = slices.DeleteFunc(pool.outbound, func(demand outboundDemand) bool { return demand.sent.LacksAccount })
 }

@@ -20,7 +20,7 @@ func (pool *Pool) ApplySettlement(now time.Duration, settlement *protocol.Settle
 	surplus, weights := pool.Account.GetFree()-previousFreeUnits, pool.Account.GetSale().GetPlacement().SiteWeights
 	if surplus > 0 {
 		pool.Distribute(surplus, weights)
-		pool.placeSurplus(now)
+		pool.Placement.PlaceSurplus(now)
 		pool.announcer.AnnounceUnsettled(pool.Account)
 	}
 }

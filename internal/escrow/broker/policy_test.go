@@ -14,7 +14,9 @@ var noHints = Hints{MaxUnallocated: protocol.NoBound}
 
 func newTestPool(id topology.ShardID) (*escrowtest.Shard, *Pool) {
 	shard := escrowtest.NewShard(id, 10_000)
-	return shard, new(NewPool(&Tree{Cluster: shard.Cluster, Shard: id, Peers: shard, Counters: &protocol.Counters{}}, escrowtest.PoolName, shard.Account))
+	pool := &Pool{}
+	pool.Init(&Tree{Cluster: shard.Cluster, Shard: id, Peers: shard, Counters: &protocol.Counters{}}, escrowtest.PoolName, shard.Account)
+	return shard, pool
 }
 
 func receiveTransfer(t *testing.T, pool *Pool, now time.Duration, from topology.ShardID, sent uint64) {

@@ -18,7 +18,8 @@ func TestRanksPassEveryObservedClaim(t *testing.T) {
 			return &Tree{Cluster: escrowtest.NewCluster(), Shard: escrowtest.GetShardID(rapid.IntRange(0, 2).Draw(t, "siteOffset"), 0)}
 		}
 		sender, receiver, wallTimes := newTree(), newTree(), rapid.Int64Range(0, 1<<42)
-		pool := NewPool(receiver, escrowtest.PoolName, nil)
+		var pool Pool
+		pool.Init(receiver, escrowtest.PoolName, nil)
 		var previousRank int64
 		for now := time.Second; now < 10*time.Second; now += time.Second {
 			claim := protocol.UnitClaim{Rank: sender.TakeRank(now, wallTimes.Draw(t, "senderMillis")), Units: 1}

@@ -44,7 +44,9 @@ type Config struct {
 	Log      stream.Log
 	Detector protocol.FailureDetector
 	Send     func(to topology.ShardID, packet *protocol.StreamPacket)
-	Counters *protocol.Counters
+	// SendPlacement may lose message.
+	SendPlacement func(to topology.ShardID, message protocol.PlacementMessage)
+	Counters      *protocol.Counters
 }
 
 // Core serves one shard for one term. Its cost follows events: an idle pool has no timer and no message.

@@ -109,7 +109,7 @@ func (link *link) AppendRecord(buffer []byte) []byte {
 	if link.fillTotals(&record); record.Report.AnsweredUnits == 0 || !record.Report.IsExact && record.Report.Scope != protocol.ScopePool {
 		record.Report.Balance = link.getBalance(pool.getOwnUnits(), pool.stock.memberUnits)
 	}
-	if link.prefetchUnits > 0 {
+	if record.NewDemandUnits = link.takeNewDemand(); link.prefetchUnits > 0 {
 		record.Prefetch, link.prefetchUnits = link.makePrefetch(), 0
 	}
 	buffer, _ = record.MarshalMsg(buffer) // It fails only for types that a record lacks.
@@ -157,6 +157,9 @@ func (link *link) receiveRecord(record *protocol.LinkRecord) error {
 	}
 	if record.Query.LacksAccount && !lackedAccount && pool.account != nil {
 		link.announceTotals()
+	}
+	if record.NewDemandUnits > 0 {
+		pool.addDemand(min(record.NewDemandUnits, protocol.MaxUnits))
 	}
 	if record.Prefetch.RecentUnits > 0 {
 		link.servePrefetch(&record.Prefetch)

@@ -33,6 +33,8 @@ type Pool struct {
 	proof    proof
 	interest interest
 	stock    stock
+	// placer is nil while the pool has no placement activity.
+	placer *placer
 
 	timerAt time.Duration
 	// linkedSiteCount is the number of sites whose brokers have a link.
@@ -41,6 +43,8 @@ type Pool struct {
 	// isDistributing is set while the host waits for IsDistributed.
 	isDistributing    bool
 	isDeletionHandled bool
+	// earlyDemandUnits is the demand while placer is nil.
+	earlyDemandUnits uint8
 }
 
 // NewPool returns the state of a name. account may be nil.
@@ -77,6 +81,7 @@ func (pool *Pool) AnnounceChanges() {
 	if pool.touch(); pool.account.IsDeleted() {
 		return
 	}
+	pool.ReviewPlacement()
 	for _, totals := range pool.account.GetLinks() {
 		link := pool.getLinkTo(totals.Peer)
 		if link.totals = totals; link.needsDetails() || totals.GetUnconfirmed() > 0 {
@@ -166,6 +171,7 @@ func (pool *Pool) advance() {
 	pool.updateView(&view)
 	pool.updateQueries(&view)
 	pool.prefetchUnits(&view)
+	pool.advancePlacement()
 	pool.publishReports(&view)
 	if pool.account == nil {
 		pool.core.Host.ReviewPool(pool)
@@ -175,6 +181,7 @@ func (pool *Pool) advance() {
 // advanceDeleted withdraws everything. The floors stay true meanwhile, because no unit of this shard can be granted any more.
 func (pool *Pool) advanceDeleted() {
 	pool.interest = interest{}
+	pool.advancePlacement()
 	pool.queue.compact()
 	pool.proof.invalidate()
 	pool.lowerFloorsForDeferred(len(pool.returns.deferred))

@@ -28,6 +28,7 @@ type stock struct {
 func (pool *Pool) RecordGrant(units int64, hasWaited bool) {
 	if !hasWaited {
 		pool.recordRequest(units)
+		pool.recordDemand(units)
 	}
 	available := pool.getAvailableUnits()
 	if available < minQueryUnits && pool.IsBroker() {
@@ -45,7 +46,9 @@ func (pool *Pool) recordRequest(units int64) {
 
 // recordDonation counts a member's units as the site's requests.
 func (pool *Pool) recordDonation(receiver *link, units int64) {
-	if receiver.session.IsLocal && pool.IsBroker() {
+	if !receiver.session.IsLocal {
+		pool.scheduleRestore()
+	} else if pool.IsBroker() {
 		pool.recordRequest(units)
 	}
 }
@@ -128,7 +131,7 @@ func (link *link) servePrefetch(prefetch *protocol.LinkPrefetch) {
 	case requested <= 0:
 	case !link.session.IsLocal:
 		own.FreeUnits += pool.sumMemberEstimates()
-		if units = rebalance.GetDonation(requested, own, requester); units > spare/2 {
+		if units = min(rebalance.GetDonation(requested, own, requester), getMaxPrefetchDonation(requested)); units > spare/2 {
 			pool.prefetchFrom(true, 2*units) // The next request finds the members' units here.
 		}
 	case link.session.Peer == pool.broker:

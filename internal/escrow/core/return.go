@@ -110,6 +110,7 @@ func (core *Core) RecordReturn(items []ReturnItem) {
 		item.Pool.proof.count.Lower(item.Pool.account.GetOwnCount())
 		item.Pool.proof.invalidate()
 		item.Pool.addNewUnits()
+		item.Pool.touchIfPlacementIsDue()
 		if item.Pool.interest.units > 0 {
 			item.Pool.touch()
 		}

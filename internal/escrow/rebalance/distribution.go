@@ -1,8 +1,10 @@
 package rebalance
 
 import (
+	"math"
 	"math/bits"
 
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
@@ -60,3 +62,16 @@ func DivideInSite(units int64, site *topology.Site) (shardCount int, part int64)
 func IsOversized(quantity, createdLimit int64, cluster *topology.Cluster, siteIndex int) bool {
 	return quantity > SmallQuantity && quantity > max(createdLimit/int64(2*len(cluster.Sites)), int64(MinSpreadUnits*cluster.Sites[siteIndex].ShardCount))
 }
+
+// CountSharingShards returns how many shards of the site can be expected to have requests if member has. Clients
+// choose among the brokers, and only hashed ids reach the others.
+func CountSharingShards(cluster *topology.Cluster, member topology.ShardID) int {
+	site := &cluster.Sites[member.GetSiteIndex()]
+	if member.GetIndex() < site.GetBrokerCount() {
+		return site.GetBrokerCount()
+	}
+	return site.ShardCount
+}
+
+// RoundUnits returns the nearest valid number of units.
+func RoundUnits(units float64) int64 { return int64(math.Round(max(0, min(units, protocol.MaxUnits)))) }

@@ -31,8 +31,12 @@ func (activity *Activity) GetUnits(now time.Duration) int64 {
 // AddUnits counts units that are requested now, of a pool with createdLimit.
 func (activity *Activity) AddUnits(now time.Duration, units, createdLimit int64) {
 	const maxUnits = 1 << 53
-	// One huge request says nothing about the next second.
-	activity.units = min(activity.GetUnits(now)+min(units, max(SmallQuantity, createdLimit/256)), maxUnits)
+	activity.units = min(activity.GetUnits(now)+LimitDemand(units, createdLimit), maxUnits)
+}
+
+// LimitDemand returns the part of a request's units that counts as demand. One huge request says nothing about the next second.
+func LimitDemand(units, createdLimit int64) int64 {
+	return min(units, max(SmallQuantity, createdLimit/256))
 }
 
 // GetTargetStock returns the free units below which a shard prefetches.

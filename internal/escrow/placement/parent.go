@@ -1,4 +1,4 @@
-package broker
+package placement
 
 import (
 	"time"
@@ -11,34 +11,33 @@ import (
 
 // TakeNewCall reports once that a placement call, or the limit of a placed pool, is new to this leader. The pool's ancestors must then get FollowDescendant.
 func (pool *Pool) TakeNewCall() bool {
-	hasNewCall := pool.placement.hasNewCall
-	pool.placement.hasNewCall = false
+	hasNewCall := pool.hasNewCall
+	pool.hasNewCall = false
 	return hasNewCall
 }
 
 // EndPlacement makes the deletion of a placed pool count as its return to automatic placement.
 func (pool *Pool) EndPlacement() {
-	if len(pool.placement.siteWeights) > 0 {
-		pool.placement.siteWeights, pool.placement.hasNewCall = nil, true
+	if len(pool.siteWeights) > 0 {
+		pool.siteWeights, pool.hasNewCall = nil, true
 	}
 }
 
-// followLimit counts a new limit as a call, because the limits of a pool and of its placed descendants determine its targets.
-func (pool *Pool) followLimit(now time.Duration) {
-	placement := &pool.placement
-	if pool.Account != nil && pool.Account.GetKnownLimit() != placement.knownLimit {
-		placement.knownLimit = pool.Account.GetKnownLimit()
-		placement.hasNewCall = placement.hasNewCall || len(placement.siteWeights) > 0
+// FollowLimit counts a new limit as a call, because the limits of a pool and of its placed descendants determine its targets.
+func (pool *Pool) FollowLimit(now time.Duration) {
+	if pool.host.GetAccount() != nil && pool.host.GetAccount().GetKnownLimit() != pool.knownLimit {
+		pool.knownLimit = pool.host.GetAccount().GetKnownLimit()
+		pool.hasNewCall = pool.hasNewCall || len(pool.siteWeights) > 0
 		pool.FollowChildren(now)
 	}
-	if placement.hasNewCall {
+	if pool.hasNewCall {
 		pool.announceLimitToAncestors()
 	}
 }
 
-// placeSurplus starts rounds in every site. Unlike a raise, a settlement's surplus changes no limit that their brokers would notice.
-func (pool *Pool) placeSurplus(now time.Duration) {
-	if pool.isAutomatic() && pool.Account.HasPlacedDescendant() {
+// PlaceSurplus starts rounds in every site. Unlike a raise, a settlement's surplus changes no limit that their brokers would notice.
+func (pool *Pool) PlaceSurplus(now time.Duration) {
+	if pool.isAutomatic() && pool.host.GetAccount().HasPlacedDescendant() {
 		pool.extendCallRounds(now, false)
 		pool.getRounds().hasSurplus = true
 	}
@@ -47,12 +46,12 @@ func (pool *Pool) placeSurplus(now time.Duration) {
 // announceLimitToAncestors links a placed pool's broker with its ancestors' brokers in the same site. An adjustment travels
 // only over links, and a shard without units has none.
 func (pool *Pool) announceLimitToAncestors() {
-	if !pool.IsPrimary() || len(pool.placement.siteWeights) == 0 || pool.Account.GetRow().LimitVersion == 0 {
+	if !pool.isBroker() || len(pool.siteWeights) == 0 || pool.host.GetAccount().GetRow().LimitVersion == 0 {
 		return
 	}
-	for _, ancestor := range pool.Account.GetAncestors() {
-		if broker := pool.tree.Cluster.GetBroker(ancestor, pool.tree.GetSiteIndex()); broker != pool.tree.Shard && pool.Account.FindLink(broker) == nil {
-			pool.offerUnits(broker, 0)
+	for _, ancestor := range pool.host.GetAccount().GetAncestors() {
+		if broker := pool.host.GetCluster().GetBroker(ancestor, pool.shard.GetSiteIndex()); broker != pool.shard && pool.host.GetAccount().FindLink(broker) == nil {
+			pool.host.OpenLink(broker)
 		}
 	}
 }
@@ -60,8 +59,8 @@ func (pool *Pool) announceLimitToAncestors() {
 // announceToEmptySites opens the account of a site that was added after the pool's creation. It could not request its placed units.
 func (pool *Pool) announceToEmptySites(shares siteShares) {
 	for _, share := range shares[1:] {
-		if broker := pool.tree.Cluster.GetBroker(pool.name, share.siteIndex); share.freeUnits == 0 && share.placedUnits > 0 && pool.Account.FindLink(broker) == nil {
-			pool.offerUnits(broker, 0)
+		if broker := pool.getBroker(share.siteIndex); share.freeUnits == 0 && share.placedUnits > 0 && pool.host.GetAccount().FindLink(broker) == nil {
+			pool.host.OpenLink(broker)
 		}
 	}
 }
@@ -69,30 +68,30 @@ func (pool *Pool) announceToEmptySites(shares siteShares) {
 // FollowDescendant starts to apply a descendant's new placement call, unless the pool has weights of its own.
 func (pool *Pool) FollowDescendant(now time.Duration, descendant *Pool) {
 	if pool.isAutomatic() {
-		pool.extendCallRounds(now, len(descendant.placement.siteWeights) == 0)
+		pool.extendCallRounds(now, len(descendant.siteWeights) == 0)
 	}
 }
 
 // FollowChildren starts rounds if the weights of descendants apply to the pool.
 func (pool *Pool) FollowChildren(now time.Duration) {
-	if pool.isAutomatic() && pool.Account.HasPlacedDescendant() {
+	if pool.isAutomatic() && pool.host.GetAccount().HasPlacedDescendant() {
 		pool.extendCallRounds(now, false)
 	}
 }
 
 // extendCallRounds does not restart running rounds, which the calls of many descendants would postpone indefinitely.
 func (pool *Pool) extendCallRounds(now time.Duration, hasEqualPrior bool) {
-	rounds := pool.placement.rounds
-	if rounds == nil || rounds.remainingCallRounds == 0 {
+	rounds := pool.rounds
+	if !pool.hasCallRounds() {
 		pool.startCallRounds(now, hasEqualPrior)
 		return
 	}
-	rounds.remainingCallRounds, rounds.awaitsAllSites, rounds.minEndTime = maxCallRounds, false, now+roundInterval
+	rounds.remainingCallRounds, rounds.awaitsAllSites, rounds.isRestore, rounds.minEndTime = maxCallRounds, false, false, now+RoundInterval
 	rounds.hasEqualPrior = rounds.hasEqualPrior || hasEqualPrior
 }
 
 func (pool *Pool) isAutomatic() bool {
-	return pool.Account != nil && len(pool.Account.GetSale().GetPlacement().SiteWeights) == 0
+	return pool.host.GetAccount() != nil && len(pool.host.GetAccount().GetSale().GetPlacement().SiteWeights) == 0
 }
 
 // hasAutomaticChild reports, at the origin, whether the pool has placed descendants, and a child that neither is nor has one.
@@ -101,10 +100,10 @@ func (pool *Pool) hasAutomaticChild() bool {
 		return false
 	}
 	placedNames := map[string]bool{}
-	for _, descendant := range pool.Account.ListPlacedDescendants() {
+	for _, descendant := range pool.host.GetAccount().ListPlacedDescendants() {
 		placedNames[descendant.Name], placedNames[descendant.GetAncestors()[0]] = true, true
 	}
-	return len(placedNames) > 0 && pool.Account.HasChildExcept(placedNames)
+	return len(placedNames) > 0 && pool.host.GetAccount().HasChildExcept(placedNames)
 }
 
 // setPlacedUnits divides by the descendants' weights the free units that exceed the rest of the pool's limit. That rest is
@@ -126,7 +125,7 @@ func (shares siteShares) setPlacedUnits(limit int64, descendants []*ledger.Pool,
 	freeUnits := shares.sumFreeUnits()
 	switch {
 	case !hasAutomaticChild:
-	case min(shares.sumDemandBeyondPlacedUnits(), float64(limit)-freeUnits) >= restUnits+minRoundUnits:
+	case min(shares.sumDemandBeyondPlacedUnits(), float64(limit)-freeUnits) >= restUnits+MinRoundUnits:
 		restUnits = freeUnits // The children compete for the pool's units, so demand decides.
 	case restUnits == 0:
 		restUnits = reserveFraction * freeUnits

@@ -1,4 +1,4 @@
-package broker
+package placement
 
 import (
 	"math"
@@ -102,7 +102,7 @@ func (shares siteShares) setTargetsByDemand(hasEqualPrior bool, priorWeights []i
 	}
 	// Demand that would not have started a first round does not override a creation's weights.
 	ignoresDemand := len(priorWeights) > 0 && !slices.ContainsFunc(shares, func(share siteShare) bool {
-		return share.demandUnits >= max(minRoundUnits, firstRoundFraction*getPriorUnits(share))
+		return share.demandUnits >= max(MinRoundUnits, firstRoundFraction*getPriorUnits(share))
 	})
 	shares.divideUnits(func(share siteShare) float64 {
 		if hasEqualPrior && ignoresDemand {
@@ -159,5 +159,5 @@ func (shares siteShares) getRequestedUnits(donor siteShare) int64 {
 	for _, share := range shares {
 		totalSurplus += share.getSurplus()
 	}
-	return roundUnits(math.Ceil((shares[0].targetUnits - shares[0].freeUnits) * donor.getSurplus() / totalSurplus))
+	return rebalance.RoundUnits(math.Ceil((shares[0].targetUnits - shares[0].freeUnits) * donor.getSurplus() / totalSurplus))
 }
