@@ -158,7 +158,7 @@ func addResponses(line *disaster.OrderLine, calls []*Call) {
 	}
 	for _, call := range calls { // This cancel has followed a deletion, which may be unanswered and lost.
 		if call.Request.Operation == protocol.OperationCancel && call.Response.Grant.Outcome == protocol.OutcomeCancelled && call.Request.Scope == nil {
-			applyReturn(line, &protocol.Request{Operation: protocol.OperationCancel})
+			applyReturn(line, &call.Request)
 		}
 	}
 }

@@ -44,6 +44,7 @@ func (simulator *Simulator) markUnverifiedCalls() {
 			simulator.loss.unverifiedRefusals[request.ID] = isUncertainAt(call.getRefusedItem().Pool, call.End)
 		case code == protocol.CodePoolInUse && isUncertainAt(request.Pool, call.End), isLost(call) && call.IsFinal() && code != protocol.CodeOK,
 			request.Operation == protocol.OperationGetGrant && isLost(call) && (uncertainIDs[request.ID] || call.Response.Grant.Outcome == protocol.OutcomeCancelled),
+			request.Operation == protocol.OperationCancel && isLost(call) && simulator.mayHaveForgotten(request.ID, call.End), // The deletion may be lost.
 			request.Operation == protocol.OperationRelease && undecidedIDs[request.ID] && call.Response.Released == 0:
 			simulator.loss.unverifiedCalls[call] = true
 		}
