@@ -19,7 +19,7 @@ func addSettleCommand(group *cobra.Command, flags *remoteFlags) {
 	command := &cobra.Command{Use: "settle [--orders FILE] [--assume-sold] [--dry-run]", Short: "End the quarantine after a recovery", Args: cobra.NoArgs}
 	command.Long = `End the quarantine after "escrowd cluster recover". The recovered shards take the orders of FILE that are newer than their
 records, and the units that no grant then holds go on sale again. With --assume-sold they are granted to ids of yours instead.
-Pass at least one of the two. If every site was lost, each pool ends closed unless its line opens it.
+Pass at least one of the two. If no shard has survived, each pool ends closed unless its line opens it.
 
 RISK: a settlement can oversell unless two statements are true, which no node can verify:
   1. No retired machine acknowledges anything more.
@@ -80,7 +80,7 @@ func printSettlement(remote *remote, result *disaster.SettleResult, isUnchanged 
 		remote.command.PrintErrf("Restored %d lines, and settled every pool.\n", result.RestoredCount)
 	}
 	if result.ClosedPoolCount > 0 {
-		remote.command.PrintErrf("Every site was lost, so the settlement closes the %d pools without a line that has open or windows. Open them with `escrowd pool open`.\n", result.ClosedPoolCount)
+		remote.command.PrintErrf("No shard has survived, so the settlement closes the %d pools without a line that has open or windows. Open them with `escrowd pool open`.\n", result.ClosedPoolCount)
 	}
 	return err
 }
