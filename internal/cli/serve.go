@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -33,6 +34,8 @@ const (
 	// heapBallastSize is never touched, so it takes no memory. It makes collections of a small heap rarer.
 	// journal/cpu-per-response.md has the gain.
 	heapBallastSize = 16 << 20
+	// heapLimitRatio leaves the rest of a container's memory to the outcome indexes, which are outside the heap, and to the page cache.
+	heapLimitRatio = 0.7
 )
 
 type serveOptions struct {
@@ -92,6 +95,7 @@ func runNode(ctx context.Context, options serveOptions, logger *slog.Logger) err
 	// Files are reloaded without SIGHUP, and neither a closed terminal nor a closed log pipe may stop sales.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	defer runtime.KeepAlive(make([]byte, heapBallastSize))
+	_, _ = memlimit.Set(memlimit.WithRatio(heapLimitRatio)) // Fails where there are no cgroups, and so no limit.
 	file, err := config.Load(options.configPath)
 	if err != nil {
 		return err
