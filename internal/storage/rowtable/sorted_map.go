@@ -115,15 +115,25 @@ func (m *SortedMap) restoreLimits(p *page) {
 		m.pages.Delete(p.lowKey)
 		m.lastWritten = nil
 	case p.isOversized():
-		middle := len(p.slots) / 2
-		low, high := p.copyRows(m.owner, p.slots[:middle], 1), p.copyRows(m.owner, p.slots[middle:], 2) // Keys mostly ascend.
-		high.lowKey = strings.Clone(high.getKey(high.slots[0]))
-		low.highKey, high.highKey = high.lowKey, m.findNextLowKey(high.lowKey)
-		m.setPage(low)
-		m.setPage(high)
+		m.splitPage(p)
 	case p.hasExcessGarbage():
 		m.setPage(p.copyRows(m.owner, p.slots, 1))
 	}
+}
+
+// splitPage leaves the lower rows where they are. Keys mostly ascend, so the last page keeps nearly all, and its successor gets room for as many.
+func (m *SortedMap) splitPage(low *page) {
+	highCount, capacityFactor := len(low.slots)/2, 2
+	if low.highKey == "" && len(low.slots) > maxPageRows {
+		highCount, capacityFactor = len(low.slots)/8, 9
+	}
+	high := low.copyRows(m.owner, low.slots[len(low.slots)-highCount:], capacityFactor)
+	low.slots, low.liveSize = low.slots[:len(low.slots)-highCount], low.liveSize-high.liveSize
+	firstKey, lastKey, nextKey := low.getKey(low.slots[0]), low.getKey(low.slots[len(low.slots)-1]), high.getKey(high.slots[0])
+	low.setPrefix(strings.Clone(firstKey[:measureCommonPrefix(firstKey, lastKey)]))
+	high.lowKey = strings.Clone(nextKey[:measureCommonPrefix(lastKey, nextKey)+1]) // Short keys share cache lines.
+	low.highKey, high.highKey = high.lowKey, m.findNextLowKey(high.lowKey)
+	m.setPage(high)
 }
 
 // GetFirstKey returns the lowest key that is at least start.
