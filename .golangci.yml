@@ -101,6 +101,9 @@ linters:
             - "**/internal/escrow/ledger/**"
             - "**/internal/escrow/lease/**"
             - "**/internal/escrow/transfer/**"
+            - "**/internal/escrow/floor/**"
+            - "**/internal/escrow/stream/**"
+            - "**/internal/escrow/suspend/**"
             - "!$test"
           deny:
             - { pkg: github.com/escrowd/escrowd/internal/cluster/affinity, desc: safety must not depend on tuning policy }
@@ -108,6 +111,8 @@ linters:
             - { pkg: github.com/escrowd/escrowd/internal/escrow/broker, desc: safety must not depend on tuning policy }
             - { pkg: github.com/escrowd/escrowd/internal/escrow/proof, desc: safety must not depend on tuning policy }
             - { pkg: github.com/escrowd/escrowd/internal/escrow/release, desc: safety must not depend on tuning policy }
+            - { pkg: github.com/escrowd/escrowd/internal/escrow/rebalance, desc: safety must not depend on tuning policy }
+            - { pkg: github.com/escrowd/escrowd/internal/escrow/core, desc: safety must not depend on tuning policy }
             - { pkg: github.com/escrowd/escrowd/internal/escrow/allocator, desc: safety must not depend on tuning policy }
         server:
           files:

@@ -6,12 +6,14 @@ const (
 	catalogPath = "tests/failpointcheck/catalog.go"
 	// seedsTest suits only what many seeds find, because any change to the code changes what each seed does.
 	seedsTest = "TestSeeds"
+	// streamSimulator runs the protocol of spec/streams.md.
+	streamSimulator = "testing/sim:streams"
 )
 
 // entry assigns a failpoint or a rare path to a top-level test. A name may have several entries.
 type entry struct {
 	name string
-	// packagePath is relative to the directory internal.
+	// packagePath is relative to the directory internal. Build tags may follow it, after a colon.
 	packagePath string
 	test        string
 }
@@ -83,6 +85,29 @@ var failpoints = []entry{
 	{"partial_page_renews_age", "server/poolview", "TestUnfinishedPagesDoNotRenewTheAge"},
 	{"snapshot_keeps_old_rows", "server/poolview", "TestSnapshotDropsWhatAShardHasLost"},
 	{"read_ignores_map_version", "server/poolview", "TestOldConfigurationMakesReadsIncomplete"},
+
+	// Streams (spec/streams.md)
+	{"floor_of_uncommitted_count", "escrow/floor", "TestNoFailoverLeavesTheCountBelowTheStableCount"},
+	{"floor_ignores_returning", "escrow/floor", "TestFloorsAreTrueAndExactWithAllReports"},
+	{"bound_without_origin", "escrow/floor", "TestFloorsAreTrueAndExactWithAllReports"},
+	{"tenure_starts_at_election", "escrow/floor", "TestTenuresDoNotOverlap"},
+	{"deposed_leader_renews_lease", "escrow/floor", "TestReceiptConfirmsOnlyArrivalsWithinTheTenure"},
+	{"lease_without_drift_margin", "escrow/floor", "TestLeaseEndsFirstAtAHolderWithASlowClock"},
+	{"member_ignores_lease_chain", "escrow/stream", "TestMemberWaitsForTheLeasesThatItsBrokerHasGranted"},
+	{"ack_precedes_derived_floors", "escrow/stream", "TestBrokerAcknowledgesAfterItsMembers"},
+	{"bound_outlives_its_floors", "escrow/stream", "TestBoundEndsWithTheLeaseOfAnotherSite"},
+	{"stream_gap_ignored", "escrow/stream", "TestLeaseDoesNotOvertakeALostRecord"},
+	{"leader_forgets_holders", "escrow/stream", "TestNewLeaderWaitsForTheHoldersOfItsPredecessor"},
+	{"lease_before_holder_commit", "escrow/stream", "TestLeaseWaitsForTheCommitOfItsHolderRow"},
+	{"totals_before_commit", streamSimulator, "TestUnitsLeaveOnlyAfterTheirDebitCommits"},
+	{"return_ignores_floor", streamSimulator, "TestReleaseWaitsForAHolderBehindACut"},
+	{"return_precedes_ack", streamSimulator, "TestReleaseWaitsForAHolderBehindACut"},
+	{"floor_outlives_lease", streamSimulator, "TestSuspendedSiteDoesNotRefuseFromOldLeases"},
+	{"bound_not_raised", streamSimulator, "TestReleaseRaisesTheBoundOfEveryShard"},
+	{"match_lowers_count", streamSimulator, "TestSmallerCartDoesNotMatchTheReleaseOfALargerOne"},
+	{"frozen_shard_has_floor", streamSimulator, "TestFrozenOriginProvesNoSellOutAfterALostRelease"},
+	{"deleted_pool_is_reported", streamSimulator, "TestTotalsInFlightDoNotReachADeletedPool"},
+	{"waiter_outlives_close", streamSimulator, "TestCloseRejectsWaitingRequests"},
 
 	// Lease holders
 	{"older_version_accepted", "escrow/lease", "TestOnlyTheNewestGrantForThisInputIsUsed"},

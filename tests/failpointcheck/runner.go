@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"runtime"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -48,7 +49,8 @@ func (runner runner) checkCatalog(ctx context.Context, selected catalog) error {
 		}
 		if !isBuilt[control.packagePath] {
 			isBuilt[control.packagePath] = true
-			if _, err := runGo(ctx, "test", "-c", "-tags=failpoints", "-o", runner.getBinaryPath(control), runner.getPackageDirectory(control)); err != nil {
+			_, tags, _ := strings.Cut(control.packagePath, ":")
+			if _, err := runGo(ctx, "test", "-c", "-tags=failpoints,"+tags, "-o", runner.getBinaryPath(control), runner.getPackageDirectory(control)); err != nil {
 				return err
 			}
 		}
@@ -151,7 +153,8 @@ func runGo(ctx context.Context, arguments ...string) (string, error) {
 }
 
 func (runner runner) getPackageDirectory(entry entry) string {
-	return "./" + filepath.Join(runner.packageRoot, entry.packagePath)
+	directory, _, _ := strings.Cut(entry.packagePath, ":")
+	return "./" + filepath.Join(runner.packageRoot, directory)
 }
 
 func (runner runner) getBinaryPath(entry entry) string {
