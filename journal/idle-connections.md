@@ -11,7 +11,7 @@ The manual tells callers to keep connections open, and a node admits 16,384.
 | fasthttp's `ReduceMemoryUsage` | Not run. By its source it keeps the read buffer and the context when request bodies are streamed, which they must be so that a token is checked before a body is read |
 | A smaller read buffer | Not run. It is also the header limit, which must hold the names of 200 pools |
 | Close idle connections above a count | Not run. Their next requests would each cost a handshake, and a busy node accepts few |
-| **Suspend a connection after 1 s without a request** | 213 MB, or 16 KB per connection. One run of each |
+| **Suspend a connection after 1 s without a request** | 213 and 222 MB in two runs, or about 17 KB per connection |
 
 **Design.** fasthttp's idle timeout is now 1 s. A wrapper turns the `Close` that follows it into a suspension: a new goroutine with a small stack reads one byte, for the rest of the 2 minutes, and passes the connection back.
 It does so through a second listener and not `ServeConn`, because a shutdown closes listeners and then waits, whereas `ServeConn` could start a request after it had returned.
