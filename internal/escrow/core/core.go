@@ -131,6 +131,7 @@ func (core *Core) Advance(isBacklogged bool) {
 		pool.timerAt = deadline.Never
 		pool.touch()
 	}
+	core.commits.sendDueReceipts(core.now)
 	core.requests.checkDueRequests(core.now)
 	core.reviewDeferredReturns()
 	core.AdvancePools()
@@ -167,7 +168,8 @@ func (core *Core) AdvancePools() {
 
 // GetNextDeadline follows Flush. A commit also needs an Advance.
 func (core *Core) GetNextDeadline(isBacklogged bool) time.Duration {
-	wakeAt := min(core.endpoint.GetNextDeadline(), core.poolTimers.GetEarliest(), core.requests.getNextDeadline(), core.returns.getReviewTime())
+	wakeAt := min(core.endpoint.GetNextDeadline(), core.poolTimers.GetEarliest(), core.requests.getNextDeadline(), core.returns.getReviewTime(),
+		core.commits.getNextDeadline())
 	if !isBacklogged && core.hasStableReturn() {
 		return min(wakeAt, core.now+time.Microsecond)
 	}

@@ -24,7 +24,9 @@ type link struct {
 	// answeredSent is the peer's last total that has had a receipt, if hasAnswered is set.
 	answeredSent uint64
 	hasAnswered  bool
-	hasView      bool
+	// owesReceipt is set while committed has totals that no record has had.
+	owesReceipt bool
+	hasView     bool
 	// isSource is set if the pool's last advance would ask the peer for units. isBroker is set if the peer is its site's broker.
 	isSource, isBroker bool
 	// needsSnapshot is set while commitQueue.changedLinks has the link, and owesDetails until a snapshot has the details.
@@ -76,8 +78,10 @@ func (link *link) setReport(report protocol.LinkReport) {
 	}
 	link.session.Usage.Reports += countChange(needsLease(&previous), needsLease(&report))
 	pool.proof.publishedCount += countChange(previous.HasFloor, report.HasFloor)
-	link.out.report = report
-	link.queueRecord()
+	// A peer that has withdrawn its query ignores a report without a lease.
+	if link.out.report = report; needsLease(&previous) || link.in.query.Units > 0 {
+		link.queueRecord()
+	}
 	if previous.HasFloor && (!report.HasFloor || report.Scope != previous.Scope || report.Floor < previous.Floor) {
 		pool.proof.loweredRound = link.session.LowerFloor(previous.Scope)
 	}

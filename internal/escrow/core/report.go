@@ -41,6 +41,10 @@ func (link *link) makeReport(view *view, query protocol.LinkQuery) protocol.Link
 	if query.Scope == protocol.ScopePool {
 		isUseful = -maxFloor < query.Units && pool.account != nil
 	}
+	isRoutine := query.Urgency < protocol.UrgencyLate && query.Units <= rebalance.SmallQuantity
+	if isRoutine && query.Scope == protocol.ScopeSite && isUseful && !tally.isInexact && view.sites.knownUnits >= query.Units {
+		return link.makeCoarseReport(view, query, maxFloor, hasFloor)
+	}
 	// Only the broker counts a member's floor.
 	if hasFloor && isUseful && (query.Scope != protocol.ScopeShard || link.session.Peer == pool.broker) {
 		report.HasFloor, report.Floor = true, maxFloor
@@ -49,7 +53,7 @@ func (link *link) makeReport(view *view, query protocol.LinkQuery) protocol.Link
 		report.HasFloor, report.Floor = true, link.out.report.Floor
 	}
 	switch {
-	case query.Scope == protocol.ScopePool && query.Urgency < protocol.UrgencyLate && query.Units <= rebalance.SmallQuantity:
+	case query.Scope == protocol.ScopePool && isRoutine:
 		// An ordinary request needs only the bound, which changes far less often than the units.
 	case tally.knownUnits >= query.Units:
 		if report.AnsweredUnits = query.Units; query.Scope == protocol.ScopePool {
@@ -63,6 +67,25 @@ func (link *link) makeReport(view *view, query protocol.LinkQuery) protocol.Link
 		if query.Urgency >= protocol.UrgencyLate {
 			report.Reach = pool.getReach(&tally, query.Scope, link)
 		}
+	}
+	if !report.HasFloor && report.AnsweredUnits == 0 {
+		return protocol.LinkReport{}
+	}
+	return report
+}
+
+// makeCoarseReport is for a site with few units while others have enough. No floor could refuse the querier's requests, so it
+// learns only whether the site has any units.
+func (link *link) makeCoarseReport(view *view, query protocol.LinkQuery, maxFloor int64, hasFloor bool) protocol.LinkReport {
+	previous := link.out.report
+	report := protocol.LinkReport{
+		Scope: query.Scope, AnsweredUnits: query.Units, IsExact: true, Balance: link.getBalance(link.pool.getOwnUnits(), view.members.knownUnits),
+	}
+	if previous.HasFloor && hasFloor && previous.Floor <= maxFloor {
+		report.HasFloor, report.Floor = true, previous.Floor
+	}
+	if emptyBalance := link.getBalance(0, 0); previous.IsExact && previous.Balance > emptyBalance && report.Balance > emptyBalance {
+		report.Balance = previous.Balance
 	}
 	return report
 }

@@ -1,6 +1,9 @@
 package core
 
 import (
+	"time"
+
+	"github.com/escrowd/escrowd/internal/base/deadline"
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/floor"
@@ -22,6 +25,15 @@ type committedTotals struct {
 type commitQueue struct {
 	changedLinks []*link
 	waiting      fifo[uncommitted]
+	receipts     fifo[delayedReceipt]
+}
+
+// receiptDelay is short, because a transfer without a receipt postpones the 503 beside an unreachable shard.
+const receiptDelay = 100 * time.Millisecond
+
+type delayedReceipt struct {
+	dueAt time.Duration
+	link  *link
 }
 
 // uncommitted is a link's totals, or else a pool whose count has risen.
@@ -65,8 +77,33 @@ func (commits *commitQueue) publishCommitted(committedBatch uint64) {
 			if previous := &first.link.committed; first.totals.details == nil && first.link.mayLackDetails() {
 				first.totals.details = previous.details
 			}
-			first.link.committed = first.totals
-			first.link.queueRecord()
+			first.link.publishTotals(first.totals)
+		}
+	}
+}
+
+// publishTotals lets a mere receipt wait for the link's next record.
+func (link *link) publishTotals(totals committedTotals) {
+	core, isReceipt := link.pool.core, totals.details == nil && totals.sent == link.committed.sent && !link.pool.isDistributing
+	if link.committed = totals; !isReceipt {
+		link.queueRecord()
+	} else if !link.owesReceipt {
+		link.owesReceipt = true
+		core.commits.receipts.push(delayedReceipt{deadline.AlignUp(core.now+receiptDelay, timerResolution), link})
+	}
+}
+
+func (commits *commitQueue) getNextDeadline() time.Duration {
+	if commits.receipts.getLength() == 0 {
+		return deadline.Never
+	}
+	return commits.receipts.getFirst().dueAt
+}
+
+func (commits *commitQueue) sendDueReceipts(now time.Duration) {
+	for commits.getNextDeadline() <= now {
+		if link := commits.receipts.pop().link; link.owesReceipt && link.totals != nil {
+			link.queueRecord()
 		}
 	}
 }
@@ -103,7 +140,7 @@ func (link *link) fillTotals(record *protocol.LinkRecord) {
 	if !link.mayLackDetails() {
 		committed.details = nil
 	}
-	record.Details, committed.areDetailsSent = committed.details, true
+	record.Details, committed.areDetailsSent, link.owesReceipt = committed.details, true, false
 	record.Totals = protocol.LinkTotals{IsSet: committed.isSet, CreatedLimit: link.pool.account.GetCreatedLimit(), Sent: committed.sent, Received: committed.received}
 	if committed.isSet {
 		record.Totals.NeedsReceipt, record.Totals.NeedsDetails = !link.totals.IsConfirmed(committed.sent), link.needsDetails() && committed.details != nil
