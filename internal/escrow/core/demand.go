@@ -38,8 +38,8 @@ func (link *link) isFillable(view *view) bool {
 	return link.getDemandedUnits() > 0 && link.in.demand.MinUnits <= view.floors.GetBound()
 }
 
-// serveDemands sends units to the peers whose requests precede the shard's first. With isStarvingOnly, it serves only starving
-// requests, also from the units that later ones have reserved.
+// serveDemands sends units to the peers whose requests precede the shard's first. They also get the units that
+// later requests have reserved. With isStarvingOnly, it serves only starving requests.
 func (pool *Pool) serveDemands(view *view, isStarvingOnly bool) {
 	for pool.account.GetFree() > 0 {
 		best := pool.selectDemand(view, isStarvingOnly)
@@ -47,9 +47,7 @@ func (pool *Pool) serveDemands(view *view, isStarvingOnly bool) {
 			return
 		}
 		units := best.getDemandedUnits()
-		if isStarvingOnly {
-			pool.preemptReservations(best.in.demand.Rank, units)
-		}
+		pool.preemptReservations(best.in.demand.Rank, units)
 		if units = best.sendUnits(units); units == 0 {
 			return
 		}

@@ -8,8 +8,8 @@ import (
 	"github.com/escrowd/escrowd/internal/escrow/rebalance"
 )
 
-// A request waits in all its pools at once, with one rank. Each pool reserves its units in the order of the ranks, and a starving
-// request takes the units that later ones have reserved. The oldest request thus completes, and no wait is circular.
+// A request waits in all its pools at once, with one rank. Each pool reserves its units in the order of the ranks, and gives
+// reserved units to a peer's demand of a lower rank, or to a starving request. The first request thus completes, and no wait is circular.
 
 type itemState uint8
 
@@ -28,8 +28,9 @@ type queue struct {
 	start int
 
 	count, waitingCount, suspendedCount, lateCount int32
-	reservedUnits                                  int64
-	waitingUnits                                   wideSum
+	// protectedUnits is the part of reservedUnits that starving requests have.
+	reservedUnits, protectedUnits int64
+	waitingUnits                  wideSum
 	// These may be too low and too high. The scans that they cause correct them.
 	minWaitingUnits, maxUnits int64
 	// hasNewUnits is set from the arrival of units to the next advance, so that they go to the requests that wait for them.
@@ -127,7 +128,9 @@ func (item *Item) countUnits(sign int32) {
 		queue.waitingCount += sign
 		queue.waitingUnits.add(int64(sign) * item.neededUnits)
 	case itemReserved:
-		queue.reservedUnits += int64(sign) * item.neededUnits
+		if queue.reservedUnits += int64(sign) * item.neededUnits; item.request.isStarving {
+			queue.protectedUnits += int64(sign) * item.neededUnits
+		}
 	case itemSuspended:
 		queue.suspendedCount += sign
 	default:
@@ -175,14 +178,16 @@ func (pool *Pool) serveWaiters(view *view) {
 		if item.request.isStarving {
 			pool.preemptReservations(item.request.rank, item.neededUnits)
 		}
-		switch available := pool.getAvailableUnits(); {
-		case item.neededUnits <= available:
+		switch {
+		case item.neededUnits <= pool.getAvailableUnits():
 			item.setState(itemReserved)
 			item.request.continueAfterReservation()
+		case item.neededUnits <= pool.account.GetFree() && item.request.takeReservedUnits():
+			item.request.grant()
 		case item.request.isStarving && item.neededUnits <= pool.getTally(view, protocol.ScopePool).knownUnits:
 			queue.isGathering = true
 			return
-		case available < queue.minWaitingUnits:
+		case pool.account.GetFree() < queue.minWaitingUnits:
 			return
 		default:
 			minUnits = min(minUnits, item.neededUnits)
@@ -191,6 +196,27 @@ func (pool *Pool) serveWaiters(view *view) {
 	if pool.queue.reservedUnits == 0 { // Otherwise a preemption may have added an item behind the scan.
 		queue.minWaitingUnits = minUnits
 	}
+}
+
+// takeReservedUnits reports whether the shard has all of the request's units, if it takes those that other requests have reserved
+// while they wait for more. It then frees those. Otherwise requests that lack different pools would all wait.
+func (request *Request) takeReservedUnits() bool {
+	for index := range request.selected {
+		item := &request.selected[index]
+		if pool := item.Pool; item.state != itemReserved && (pool.queue.isGathering || item.neededUnits > pool.account.GetFree()-pool.queue.protectedUnits) {
+			return false
+		}
+	}
+	for index := range request.selected {
+		item := &request.selected[index]
+		queue := &item.Pool.queue
+		for index := len(queue.items) - 1; item.state != itemReserved && item.neededUnits > item.Pool.getAvailableUnits(); index-- {
+			if other := queue.items[index]; other.state == itemReserved && !other.request.isStarving {
+				other.setState(itemWaiting)
+			}
+		}
+	}
+	return true
 }
 
 // preemptReservations frees the units of the latest requests after rank, until units are available.

@@ -126,7 +126,7 @@ func (pool *Pool) recordRefusal(request *Request) {
 // Enqueue makes a copy of request wait, after Decide. Host.CompleteRequest or Cancel ends the wait.
 func (core *Core) Enqueue(request *Request) *Request {
 	waiting := new(*request)
-	waiting.Items, waiting.rank = append(waiting.inlineItems[:0], request.Items...), core.ranks.TakeRank(core.now, core.wallMillis, core.Shard)
+	waiting.Items, waiting.rank = append(waiting.inlineItems[:0], request.Items...), core.ranks.TakeRank(core.now, core.wallMillis, core.Shard, len(core.Cluster.Sites))
 	for index := range waiting.Items {
 		item := &waiting.Items[index]
 		item.request = waiting
@@ -189,7 +189,7 @@ func (request *Request) setSuspended(isSuspended bool) {
 		switch item := &request.selected[index]; {
 		case isSuspended:
 			item.setState(itemSuspended)
-		case item.IsAncestor:
+		case request.refuter != nil && item.Pool != request.refuter, request.refuter == nil && item.IsAncestor:
 			item.setState(itemWatching)
 		default:
 			item.setState(itemWaiting)
@@ -201,7 +201,7 @@ func (request *Request) setSuspended(isSuspended bool) {
 func (request *Request) continueAfterReservation() {
 	isCovered := true
 	for index := range request.selected {
-		if item := &request.selected[index]; !item.IsAncestor && item.state != itemReserved {
+		if item := &request.selected[index]; !item.IsAncestor && item.state != itemReserved && request.refuter == nil {
 			return
 		}
 	}

@@ -84,6 +84,7 @@ func (core *Core) delayRefusal(request *Request, refuter *Pool) {
 	if request.refuter == nil {
 		request.refuter = refuter
 		core.requests.refusals.push(requestTimer{core.now + refusalDelay, request})
+		request.setSuspended(false) // It waits only for a match, and so draws no units of its other pools.
 	}
 }
 
@@ -102,6 +103,9 @@ func (core *Core) checkRequest(request *Request) {
 		}
 		if !request.isLate || isStarving != request.isStarving {
 			item.Pool.touch()
+		}
+		if isStarving && !request.isStarving && item.state == itemReserved {
+			item.Pool.queue.protectedUnits += item.neededUnits
 		}
 		item.checkReachableUnits()
 	}

@@ -8,13 +8,14 @@ import (
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/floor"
+	"github.com/escrowd/escrowd/internal/escrow/rebalance"
 )
 
 // The reasons for these values are in journal/stream-core.md.
 const (
 	// While requests compete for a pool's last units, floors are lowered only every slotMillis of the wall clock. The floors of all
 	// sites and pools then stand at the same time, which a refusal needs.
-	slotMillis     = 600
+	slotMillis     = rebalance.SlotMillis
 	reviewInterval = 20 * time.Millisecond
 	// matchTime is how long a return waits for a match that it expects, and a release at a broker for its slot.
 	matchTime = 300 * time.Millisecond

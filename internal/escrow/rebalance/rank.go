@@ -6,8 +6,11 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/topology"
 )
 
-// A rank is a time in milliseconds, followed by the low bits of a site's and a shard's index.
+// A rank is a slot, a site's position in it, and a shard's index. The last units of all pools thus meet in one shard, which
+// completes many carts with them. Each slot has another first site.
 const (
+	// SlotMillis covers a lowering of floors, the transfers of its units, and the floors that follow their grants.
+	SlotMillis = 600
 	shardBitCount = 12
 	siteBitCount  = 8
 )
@@ -27,11 +30,12 @@ func (clock *RankClock) advanceTo(now time.Duration, minMillis int64) int64 {
 
 // ObserveRank takes that of another shard's demand.
 func (clock *RankClock) ObserveRank(now time.Duration, rank int64) {
-	clock.advanceTo(now, rank>>(siteBitCount+shardBitCount))
+	clock.advanceTo(now, rank>>(siteBitCount+shardBitCount)*SlotMillis)
 }
 
 // TakeRank returns the rank of a request that starts to wait at shard. The lowest is served first.
-func (clock *RankClock) TakeRank(now time.Duration, wallMillis int64, shard topology.ShardID) int64 {
-	site, index := int64(shard.GetSiteIndex())%(1<<siteBitCount), int64(shard.GetIndex())%(1<<shardBitCount)
-	return (clock.advanceTo(now, wallMillis)<<siteBitCount|site)<<shardBitCount | index
+func (clock *RankClock) TakeRank(now time.Duration, wallMillis int64, shard topology.ShardID, siteCount int) int64 {
+	slot := clock.advanceTo(now, wallMillis) / SlotMillis
+	site, index := (slot+int64(shard.GetSiteIndex()))%int64(siteCount)%(1<<siteBitCount), int64(shard.GetIndex())%(1<<shardBitCount)
+	return (slot<<siteBitCount|site)<<shardBitCount | index
 }
