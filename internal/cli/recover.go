@@ -106,7 +106,7 @@ func recoverShards(command *cobra.Command, flags *remoteFlags, file *config.File
 		return fmt.Errorf("%w; it is safe to repeat the command", err)
 	}
 	if slices.ContainsFunc(results, func(result disaster.ShardResult) bool { return result.NeedsSettlement }) {
-		defer command.PrintErrln("Next, export the shop's orders that have changed since 3 minutes before the earliest KNOWN UNTIL or restored snapshot, and run `escrowd cluster settle --orders FILE --dry-run`.")
+		defer command.PrintErrln("Next, export each order with a change from 3 minutes before the earliest KNOWN UNTIL or restored snapshot on, and run `escrowd cluster settle --orders FILE --dry-run`.")
 	}
 	for _, result := range results {
 		if result.IsUncreated {
