@@ -27,9 +27,9 @@ type Link interface {
 // Cursor is a link's position in its stream.
 type Cursor struct {
 	// sequence is the last packet that had the link's record, or 0.
-	sequence uint64
-	index    int32
-	isQueued bool
+	sequence            uint64
+	index               int32
+	isQueued, isAwaited bool
 }
 
 // GetCursor implements Link.
@@ -46,6 +46,8 @@ type sender struct {
 	rewoundSequence uint64
 	// awaitedSequence is the last packet that had a record.
 	awaitedSequence uint64
+	// awaitedCount is the number of links that wait for a record of the peer.
+	awaitedCount int32
 }
 
 func (sender *sender) addLink(link Link) {
@@ -58,6 +60,24 @@ func (sender *sender) removeLink(link Link) {
 	sender.links[cursor.index], last.GetCursor().index = last, cursor.index
 	sender.links = slices.Delete(sender.links, len(sender.links)-1, len(sender.links))
 	cursor.isQueued = false
+	sender.setAwaited(cursor, false)
+	if len(sender.queue) > 2*len(sender.links) { // No packet empties the queue of an unreachable peer.
+		sender.queue = slices.DeleteFunc(sender.queue, func(queued Link) bool { return !queued.GetCursor().isQueued })
+	}
+}
+
+func (sender *sender) setAwaited(cursor *Cursor, isAwaited bool) {
+	if cursor.isAwaited {
+		sender.awaitedCount--
+	}
+	if cursor.isAwaited = isAwaited; isAwaited {
+		sender.awaitedCount++
+	}
+}
+
+// awaitsPeer reports whether a record is not known to have arrived, or a link waits for one.
+func (sender *sender) awaitsPeer() bool {
+	return sender.awaitedSequence > sender.delivered || sender.awaitedCount > 0
 }
 
 func (sender *sender) queueLink(link Link) {

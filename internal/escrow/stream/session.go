@@ -54,7 +54,7 @@ type Session struct {
 // heldLease is from the last accepted packet. endsAt is 0 if that had none.
 type heldLease struct{ endsAt, reportedAt time.Duration }
 
-// AddLink makes the session responsible for link.
+// AddLink makes the session responsible for a new link. One that was removed must not be added again.
 func (session *Session) AddLink(link Link) { session.sender.addLink(link) }
 
 // TryRemoveLink forgets a link that has no state, and reports false if the peer has yet to learn that.
@@ -73,6 +73,12 @@ func (session *Session) TryRemoveLink(link Link) bool {
 func (session *Session) QueueLink(link Link) {
 	session.sender.queueLink(link)
 	session.activate()
+}
+
+// SetAwaited marks a link whose last record needs one in response. A peer's leader can accept a record and lose it in a
+// failover, which only heartbeats reveal. The link must be queued, or in Link.AppendRecord, when isAwaited is set.
+func (session *Session) SetAwaited(link Link, isAwaited bool) {
+	session.sender.setAwaited(link.GetCursor(), isAwaited)
 }
 
 // IsDelivered reports whether the peer has the link's latest record.
@@ -100,7 +106,7 @@ func (session *Session) activate() {
 
 // needsHeartbeats is true while the shard waits for the peer, or holds its lease.
 func (session *Session) needsHeartbeats() bool {
-	return session.Usage.Queries+session.Usage.PeerReports > 0 || session.sender.awaitedSequence > session.sender.delivered || !session.grantor.lowerings.IsEmpty()
+	return session.Usage.Queries+session.Usage.PeerReports > 0 || session.sender.awaitsPeer() || !session.grantor.lowerings.IsEmpty()
 }
 
 func (session *Session) isIdle() bool {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -114,6 +115,27 @@ func TestTotalsInFlightDoNotReachADeletedPool(t *testing.T) {
 		})
 		last := calls[len(calls)-1]
 		scenario.require(last.Response.Code == protocol.CodePoolNotFound, "%v, expected pool_not_found", last)
+		scenario.finish()
+	})
+}
+
+func TestUnitsArriveAfterTheirReceiverLosesAnUncommittedCredit(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		scenario := newScenario(t, Config{Seed: seed, ShardCounts: []int{3, 3}}, 2)
+		origin := scenario.GetCluster().GetOrigin(showPool)
+		receiver := scenario.GetCluster().GetBroker(showPool, 1-origin.GetSiteIndex())
+		scenario.RunFor(time.Second)
+		leader := scenario.GetLeader(receiver)
+		followers := slices.DeleteFunc(scenario.ListSiteNodes(receiver.GetSiteIndex()), func(node topology.NodeID) bool { return node == leader })
+		scenario.expectCode(protocol.CodeOK, origin.GetSiteIndex(), makeAdjustment(scenario.MakeShardID(origin), 20))
+		scenario.WaitUntil("the debit", time.Second, func() bool { return scenario.GetFreeUnits(origin, showPool) == 11 })
+		heal := scenario.Cut([]topology.NodeID{leader}, followers)
+		scenario.RunFor(250 * time.Millisecond)
+		scenario.Crash(leader)
+		heal()
+		scenario.RunFor(10 * time.Second)
+		freeUnits := scenario.GetFreeUnits(receiver, showPool)
+		scenario.require(freeUnits == 11, "freeUnits=%d at the receiver, expected 11", freeUnits)
 		scenario.finish()
 	})
 }
