@@ -187,6 +187,7 @@ func (pool *Pool) advanceDeleted() {
 	pool.lowerFloorsForDeferred(len(pool.returns.deferred))
 	for _, link := range pool.links {
 		link.totals, link.committed = nil, committedTotals{}
+		link.session.SetAwaited(link, false)
 		link.setView(linkState{})
 		link.setQuery(protocol.LinkQuery{})
 		link.setDemand(protocol.LinkDemand{})

@@ -145,6 +145,7 @@ func (link *link) fillTotals(record *protocol.LinkRecord) {
 	if committed.isSet {
 		record.Totals.NeedsReceipt, record.Totals.NeedsDetails = !link.totals.IsConfirmed(committed.sent), link.needsDetails() && committed.details != nil
 	}
+	link.session.SetAwaited(link, record.Totals.NeedsReceipt || record.Totals.NeedsDetails)
 }
 
 // openTotals saves the link if it is new. The pool must have an account.
@@ -189,6 +190,9 @@ func (link *link) mergeTotals(record *protocol.LinkRecord) error {
 	}
 	if link.payOwedUnits(); received == 0 && credited > 0 && link.session.Peer == pool.origin && pool.IsBroker() {
 		pool.spreadInSite(credited)
+	}
+	if link.totals.IsConfirmed(link.committed.sent) && !link.needsDetails() {
+		link.session.SetAwaited(link, false)
 	}
 	if pool.isDistributing {
 		pool.core.Host.ReviewPool(pool)
