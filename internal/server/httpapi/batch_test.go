@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net"
 	"strings"
 	"testing"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/server/rawio"
 	"github.com/escrowd/escrowd/internal/testing/apitest"
 )
 
@@ -132,7 +134,13 @@ func BenchmarkHandler(b *testing.B) {
 				return protocol.Response{Code: benchmark.code}
 			}}
 			server := NewServer(Config{Backend: backend, Logger: slog.New(slog.DiscardHandler)})
+			socket, err := net.Dial("tcp", apitest.Listen(b, backend.Cluster.GetNode(0)).Addr().String()) // Admission asks whether the caller has left.
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer socket.Close()
 			var request fasthttp.RequestCtx
+			request.Init2(rawio.NewConn(socket.(*net.TCPConn)), nil, false)
 			request.Request.Header.SetMethod(benchmark.method)
 			request.Request.SetRequestURI(benchmark.path)
 			var body strings.Reader
