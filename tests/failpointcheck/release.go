@@ -22,19 +22,18 @@ func (runner runner) checkReleaseBuild(ctx context.Context, commandDirectory str
 	if err != nil {
 		return err
 	}
-	diagnosticsWithoutFailpoints, err := runGo(ctx, "build", "-gcflags=./...=-m", "-overlay", overlayPath, "-o", os.DevNull, commandDirectory)
+	executableWithoutFailpoints, diagnosticsWithoutFailpoints, err := runner.buildCommand(ctx, "-overlay", overlayPath, commandDirectory)
 	if err != nil {
 		return err
 	}
-	executablePath := filepath.Join(runner.outputDirectory, "release")
-	diagnostics, err := runGo(ctx, "build", "-gcflags=./...=-m", "-o", executablePath, commandDirectory)
+	executable, diagnostics, err := runner.buildCommand(ctx, commandDirectory)
 	if err != nil {
 		return err
 	}
-	executable, err := os.ReadFile(executablePath)
-	errs := []error{err}
+	var errs []error
 	for _, call := range source.calls {
-		if call.function == failpointFunction && bytes.Contains(executable, []byte(call.name)) {
+		// The embedded manual names some failpoints.
+		if name := []byte(call.name); call.function == failpointFunction && bytes.Count(executable, name) > bytes.Count(executableWithoutFailpoints, name) {
 			errs = append(errs, fmt.Errorf("the release build of command=%s contains failpoint=%s", commandDirectory, call.name))
 		}
 	}
@@ -44,6 +43,15 @@ func (runner runner) checkReleaseBuild(ctx context.Context, commandDirectory str
 		}
 	}
 	return errors.Join(errs...)
+}
+
+func (runner runner) buildCommand(ctx context.Context, arguments ...string) (executable []byte, diagnostics string, err error) {
+	path := filepath.Join(runner.outputDirectory, "release")
+	if diagnostics, err = runGo(ctx, append([]string{"build", "-gcflags=./...=-m", "-o", path}, arguments...)...); err != nil {
+		return nil, "", err
+	}
+	executable, err = os.ReadFile(path)
+	return executable, diagnostics, err
 }
 
 // writeOverlay returns a build overlay that replaces each failpoint by the constant false, and keeps all positions.
