@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
@@ -95,11 +96,14 @@ func (link *Link) Debit(units int64) {
 func (link *Link) SetOwed(units int64) { link.editRow().Owed = units }
 
 // Merge applies the totals that the peer announced, and returns the units credited. It is
-// idempotent and commutative. An error means that this shard has lost committed debits.
+// idempotent and commutative. An error means that this shard has lost committed debits, or that the totals are invalid.
 func (link *Link) Merge(peerSent, peerReceived uint64) (credited int64, err error) {
 	if int64(peerReceived-link.row.Sent) > 0 {
 		return 0, fmt.Errorf("pool=%q: the peer has received=%d, but this shard has only sent=%d",
 			link.pool.Name, peerReceived, link.row.Sent)
+	}
+	if int64(peerSent-link.row.Received) > math.MaxInt64-link.pool.free {
+		return 0, fmt.Errorf("pool=%q: the peer has sent=%d after received=%d, which overflows free=%d", link.pool.Name, peerSent, link.row.Received, link.pool.free)
 	}
 	if !link.row.IsEstablished {
 		link.editRow().IsEstablished = true

@@ -10,7 +10,7 @@ import (
 // completes many carts with them. Each slot has another first site.
 const (
 	// SlotMillis covers a lowering of floors, the transfers of its units, and the floors that follow their grants.
-	SlotMillis = 600
+	SlotMillis    = 600
 	shardBitCount = 12
 	siteBitCount  = 8
 )

@@ -23,8 +23,6 @@ const (
 	minLocalPacketInterval = 50 * time.Microsecond
 	// silenceTimeout ends a peer's queries and demands. It spans several heartbeats.
 	silenceTimeout = 1500 * time.Millisecond
-	// takeoverRound has the lowerings of all that earlier leaders have published.
-	takeoverRound floor.Round = 0
 )
 
 // Log is a leader's replicated log.
@@ -70,6 +68,7 @@ type Endpoint struct {
 	// busySessions has the active ones that may need Flush before the next tick.
 	busySessions []*Session
 
+	// Round 0 has the lowerings of all that earlier leaders have published.
 	round   floor.Round
 	horizon floor.Horizon
 	// pendingHorizon omits the open round. It is current unless hasLoweringChange is set.
