@@ -31,6 +31,7 @@ Each entry records one decision or bug: the problem, the options with their numb
 | [Which mechanisms pay](mechanisms-that-pay.md) | Six proposed simplifications were measured, each by switching a mechanism off. | Yes |
 | [The record on-sale](record-on-sale.md) | A million attempts a second on 130,000 small pools is far out of reach, mostly for the messages that move units. | Yes |
 | [One stream per pair of shards](shard-streams.md) | Each pair of shards gets one ordered stream and one lease for all pools, instead of timers and leases for each pool. | It is being built, beside the present core |
+| [Building the stream protocol beside the old core](stream-core.md) | One admission path behind a build tag. It sends half the records in a burst, and is still slower where released units are resold. | Not yet the default |
 
 ## Other entries
 
