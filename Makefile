@@ -4,7 +4,7 @@ GO_MODULES := $(patsubst %/go.mod,%,$(shell find . -name go.mod -not -path './bu
 LONG_TEST := ESCROWD_LONG_TESTS=1 go test -count 1 -timeout 2h
 SIMULATED_PACKAGES := ./internal/testing/sim ./internal/replication/...
 
-.PHONY: build test test-long test-simulated test-simulated-samples test-real-time promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook test-upgrade model lint lint-js generate
+.PHONY: build test test-long test-simulated test-simulated-samples test-streams test-real-time promise-check test-failpoints test-race test-browser test-alerts test-balancers test-runbook test-upgrade model lint lint-js generate
 
 build:
 	go build -o bin/escrowd ./cmd/escrowd
@@ -22,6 +22,11 @@ test-simulated:
 # These have the samples of `make test`, which must pass with fewer seeds too.
 test-simulated-samples:
 	go test -timeout 2h $(SIMULATED_PACKAGES)
+
+# Runs the simulator's samples on the stream protocol, which is not yet the default.
+test-streams:
+	go vet -tags streams ./...
+	go test -tags streams -timeout 2h -skip "^($$(grep '^Test' internal/testing/sim/testdata/streams_excluded.txt | paste -sd '|'))$$" ./internal/testing/sim
 
 test-real-time:
 	$(LONG_TEST) $$(go list ./... | grep -vxF "$$(go list $(SIMULATED_PACKAGES))")

@@ -169,7 +169,9 @@ func (pool *Pool) advance() {
 	pool.linkToBroker()
 
 	pool.updateView(&view)
-	pool.updateQueries(&view)
+	if pool.updateQueries(&view) {
+		pool.updateView(&view)
+	}
 	pool.prefetchUnits(&view)
 	pool.advancePlacement()
 	pool.publishReports(&view)

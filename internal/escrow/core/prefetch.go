@@ -26,9 +26,9 @@ type stock struct {
 
 // RecordGrant must follow each grant.
 func (pool *Pool) RecordGrant(units int64, hasWaited bool) {
-	if !hasWaited {
+	// Placement counts only grants, since another pool may refuse a waiting request.
+	if pool.recordDemand(units); !hasWaited {
 		pool.recordRequest(units)
-		pool.recordDemand(units)
 	}
 	available := pool.getAvailableUnits()
 	if available < minQueryUnits && pool.IsBroker() {

@@ -82,8 +82,9 @@ func combineQueries(left, right protocol.LinkQuery, scope protocol.FloorScope) p
 	return protocol.LinkQuery{Units: max(left.Units, right.Units), Scope: scope, Urgency: max(left.Urgency, right.Urgency)}
 }
 
-// updateQueries tells each source what the shard, and the peers that it speaks for, need to know and to get.
-func (pool *Pool) updateQueries(view *view) {
+// updateQueries tells each source what the shard, and the peers that it speaks for, need to know and to get. It reports whether a new
+// query already has its response, which a source that has not yet seen the end of the last query does not repeat.
+func (pool *Pool) updateQueries(view *view) (hasResponse bool) {
 	needs := pool.sumNeeds(view)
 	own := pool.makeOwnQuery(view, needs.site.units+pool.getAvailableUnits())
 	siteQuery := combineQueries(own, view.peerQueries[protocol.ScopePool], protocol.ScopeSite)
@@ -103,7 +104,9 @@ func (pool *Pool) updateQueries(view *view) {
 			query = protocol.LinkQuery{}
 			link.out.demand = protocol.LinkDemand{}
 		}
+		hasResponse = hasResponse || link.out.query.Units == 0 && query.Units > 0 && link.in.report.AnsweredUnits > 0
 		link.setQuery(query)
 	}
 	pool.updateDemands(view, &needs, memberQuery.Urgency == protocol.UrgencyStarving)
+	return hasResponse
 }

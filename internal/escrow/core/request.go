@@ -172,7 +172,6 @@ func (request *Request) waitFor(selected []Item, units int64) {
 	request.setSuspended(selected[0].IsUnknown || slices.ContainsFunc(selected, Item.isOversized))
 	for index := 0; index < len(selected) && request.refuter == nil && !request.isSuspended; index++ {
 		selected[index].Pool.recordRequest(selected[index].neededUnits)
-		selected[index].Pool.recordDemand(selected[index].neededUnits)
 	}
 }
 
