@@ -18,7 +18,7 @@ func TestEventsCommandContinuesFromItsCursorFile(t *testing.T) {
 	runRemoteSteps(t, []remoteStep{
 		{line: "pool create show 10"},
 		{line: "grant create show 3 --id @fra:a"},
-		{line: events, expected: `"pool":"show","quantity":3,"grant_id":"@fra:a","previous_state":"none"}`},
+		{line: events, expected: `"pool":"show","quantity":3,"grant_id":"@fra:a","previous_state":"none","version":1}`},
 		{line: "grant cancel @fra:a"},
 		{line: events + " --site iad", exitCode: exitFailure, expected: "not a next_cursor of this cluster and site"},
 		{line: "events --site lhr", exitCode: exitFailure, expected: `site="lhr" is not a site`},

@@ -88,7 +88,7 @@ func TestEveryOperationThroughCommandsAndClient(t *testing.T) {
 		{"pool get a/b", 0, "a/b 20 10 10 10 true"},
 		{"grant release @fra:.. --quantity 0", exitFailure, "--quantity=0"},
 		{"grant release @fra:.. --quantity 3 --id r", 0, "3 7 false"},
-		{"grant release @fra:.. --quantity 3 --id r --json", 0, `{"released":3,"remaining":7,"replayed":true}`},
+		{"grant release @fra:.. --quantity 3 --id r --json", 0, `{"released":3,"remaining":7,"version":2,"replayed":true}`},
 		{"grant confirm @fra:..", 0, "granted confirmed 7 -"},
 		{"grant create a/b 10 --id @fra:.. --ttl 1h", 0, "replayed: this is the first response"},
 		{"grant create a/b 14", exitRefused, "using --id @fra/"},
