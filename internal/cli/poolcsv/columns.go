@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // Normalized names of the columns that are read.
@@ -23,7 +24,7 @@ var (
 
 	columnPunctuationRemover = strings.NewReplacer("_", "", "-", "")
 	// splitLimitPattern has a second part that is no number by itself.
-	splitLimitPattern = regexp.MustCompile(`^\d{1,3},0\d\d$`)
+	splitLimitPattern = regexp.MustCompile(`^\d{1,3},0\d\d(\.\d+)?$`)
 )
 
 func normalizeColumn(name string) string {
@@ -68,6 +69,9 @@ func (parser *rowParser) checkHeader() error {
 			return fmt.Errorf("the header has column=%q twice", parser.header[index])
 		}
 		if isUnknownColumn(column) && isFirst && column != "" && !parser.isIgnored[column] {
+			if strings.ContainsRune(parser.header[index], utf8.RuneError) {
+				return fmt.Errorf(`column=%.80q is not UTF-8: save the file as "CSV UTF-8"`, parser.header[index])
+			}
 			errs = append(errs, fmt.Errorf("column=%.80q is unknown", parser.header[index]))
 		}
 	}

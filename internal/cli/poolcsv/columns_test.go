@@ -59,6 +59,14 @@ func TestUnnamedColumnIsRejectedOnlyWithAValue(t *testing.T) {
 	}
 }
 
+// Excel saves a plain CSV file in Windows-1252, in which no option's text equals the column's.
+func TestUnknownColumnInAnotherEncodingNamesTheEncoding(t *testing.T) {
+	_, err := ReadTable(strings.NewReader("name;limit;Gr\xf6\xdfe\na;5;x"), Options{IgnoredColumns: []string{"Größe"}})
+	if err == nil || !strings.Contains(err.Error(), "CSV UTF-8") {
+		t.Errorf("got err=%v, expected the advice to save the file as UTF-8", err)
+	}
+}
+
 func TestKnownColumnCannotBeIgnored(t *testing.T) {
 	if _, err := ReadTable(strings.NewReader(plainFile), Options{IgnoredColumns: []string{"Opens At"}}); err == nil || !strings.Contains(err.Error(), "always read") {
 		t.Errorf("got err=%v, expected a rejection of the option", err)
@@ -85,6 +93,9 @@ func TestRowWithASurplusAndAMissingDelimiterIsRejected(t *testing.T) {
 func TestValueCannotContinueInAnIgnoredColumn(t *testing.T) {
 	for content, isSplit := range map[string]bool{
 		"name,limit,notes\na,60,000":                                        true,
+		"name,limit,notes\na,60,000.00":                                     true,
+		"name,limit,notes,price\na,1,050,000":                               true,
+		"name,limit,notes\na,60,0.50":                                       false,
 		"name,limit,notes\na,60,\"000\"":                                    false,
 		"name,limit,notes\na,500,120":                                       false,
 		"name,limit,site_weights,notes\na,5,fra=1,iad=0":                    true,
