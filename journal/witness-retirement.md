@@ -72,7 +72,9 @@ That looks like the rollback above, and a stall is better than an oversell. The 
 One added site is exempt. Its witnesses are in no read quorum, so the first site resumed without them before rule 17, and a site can be in the configuration for days before it starts.
 `TestAssumptionOnlyAddedSiteIsRetiredOnSnapshots` is the loss that this leaves.
 
-On real processes, a site also served 0.1 to 1.6 s after each of 19 power losses that followed a voter swap, a drain, an added site, a recovery, a wiped witness or the upgrade, most of them beside dead nodes.
+On real processes, a site also served 0.1 to 1.6 s after each of 18 power losses that followed a voter swap, a drain, an added site, another site's recovery, a wiped witness or the upgrade, most of them beside dead nodes.
+Under the promise check's load on three idle cores, it took 1.4, 1.6 and 1.7 s. The 2,625 sequences of depth 2 on the layouts `3,3` and `3,3,3` have no violation.
+Of 1,800 random ones of depth 6, none has an unpermitted loss, and 13 stall in the two known ways: a returned directory that lags, or a single site without records. Of their 12 minimal forms, 11 also stall under `witness_not_retired` or on the earlier release.
 
 ## Results
 
