@@ -43,6 +43,7 @@ func BenchmarkCuts(b *testing.B) {
 		{name: "regional-venues"}, {name: "regional-flash"}, {name: "regional-hour"}, {name: "moving-late"}, {name: "moving-hour"},
 		{name: "festival-seconds"}, {name: "festival-hour"}, {name: "drifting-seconds"}, {name: "drifting-hour"}, {name: "theatres-hour"},
 		{name: "holdout-arena-tour"}, {name: "holdout-local-venues"}, {name: "holdout-regional-campaign"}, {name: "holdout-home-match"},
+		{name: "isolated-sites"}, {name: "site-cut-200", isPoolIncluded: func(index uint32) bool { return index%40 == 0 }},
 	} {
 		b.Run(fmt.Sprintf("%s/hashed=%v,placed=%v", options.name, options.hasHashedIDs, options.siteWeights != nil), func(b *testing.B) {
 			result := replayWithCuts(b, options)

@@ -295,7 +295,7 @@ func TestKnownBugSoldOutChildKeepsAShareOfItsParent(t *testing.T) {
 		scenario.placeChild("second", "placement", 0, 1)
 		scenario.expectCode(protocol.CodeOK, 0, makePoolGrant(scenario.MakeID(0), "first", 3000))
 		scenario.sellChild("second", 50*time.Millisecond)
-		scenario.expectGrantInCut(1, "second", 2000)
+		scenario.expectGrantInCut(1, "second", 2400)
 	})
 }
 
