@@ -48,10 +48,10 @@ func (pool *Pool) serveDemands(view *view, isStarvingOnly bool) {
 		}
 		units := best.getDemandedUnits()
 		pool.preemptReservations(best.in.demand.Rank, units)
-		if units = best.sendUnits(units); units == 0 {
+		if best.sendUnits(units) == 0 {
 			return
 		}
-		pool.recordDonation(best, units)
+		pool.recordDonation(best)
 	}
 }
 

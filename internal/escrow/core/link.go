@@ -163,7 +163,7 @@ func (link *link) receiveRecord(record *protocol.LinkRecord) error {
 		link.announceTotals()
 	}
 	if record.NewDemandUnits > 0 {
-		pool.addDemand(min(record.NewDemandUnits, protocol.MaxUnits))
+		pool.recordMemberDemand(min(record.NewDemandUnits, protocol.MaxUnits))
 	}
 	if record.Prefetch.RecentUnits > 0 {
 		link.servePrefetch(&record.Prefetch)

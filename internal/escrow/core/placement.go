@@ -43,6 +43,12 @@ func (pool *Pool) recordDemand(units int64) {
 	}
 }
 
+// recordMemberDemand takes protocol.LinkRecord.NewDemandUnits. It also sizes the broker's stock, which refills would misjudge.
+func (pool *Pool) recordMemberDemand(units int64) {
+	pool.stock.activity.AddUnits(pool.core.now, units)
+	pool.addDemand(units)
+}
+
 func (pool *Pool) addDemand(units int64) {
 	if pool.placer == nil && int64(pool.earlyDemandUnits)+units < placement.MinRoundUnits {
 		pool.earlyDemandUnits += uint8(units)
@@ -139,12 +145,6 @@ func (pool *Pool) advancePlacement() {
 			}
 		}
 	}
-}
-
-// getMaxPrefetchDonation keeps another site's prefetch from undoing a creation's weights, an operator's, or a round.
-func getMaxPrefetchDonation(requestedUnits int64) int64 {
-	const maxMultiple = 4
-	return min(requestedUnits, protocol.MaxUnits) * maxMultiple
 }
 
 // scheduleRestore follows a transfer for another site's requests or prefetch. The row keeps the restore for a new leader.

@@ -40,16 +40,16 @@ func (pool *Pool) RecordGrant(units int64, hasWaited bool) {
 }
 
 func (pool *Pool) recordRequest(units int64) {
-	pool.stock.activity.AddUnits(pool.core.now, units, pool.account.GetCreatedLimit())
+	pool.stock.activity.AddUnits(pool.core.now, rebalance.LimitDemand(units, pool.account.GetCreatedLimit()))
 	pool.stock.hasNewRequests = true
 }
 
-// recordDonation counts a member's units as the site's requests.
-func (pool *Pool) recordDonation(receiver *link, units int64) {
+// recordDonation follows a transfer for a peer's requests or prefetch.
+func (pool *Pool) recordDonation(receiver *link) {
 	if !receiver.session.IsLocal {
 		pool.scheduleRestore()
 	} else if pool.IsBroker() {
-		pool.recordRequest(units)
+		pool.stock.hasNewRequests = true
 	}
 }
 
@@ -131,7 +131,8 @@ func (link *link) servePrefetch(prefetch *protocol.LinkPrefetch) {
 	case requested <= 0:
 	case !link.session.IsLocal:
 		own.FreeUnits += pool.sumMemberEstimates()
-		if units = min(rebalance.GetDonation(requested, own, requester), getMaxPrefetchDonation(requested)); units > spare/2 {
+		// More than the request would undo a creation's weights, an operator's, or a round.
+		if units = min(requested, rebalance.GetFairUnits(own, requester)); units > spare/2 {
 			pool.prefetchFrom(true, 2*units) // The next request finds the members' units here.
 		}
 	case link.session.Peer == pool.broker:
@@ -139,8 +140,8 @@ func (link *link) servePrefetch(prefetch *protocol.LinkPrefetch) {
 	default:
 		units = rebalance.GetRefill(requested, spare, len(pool.account.GetLinks())-len(pool.core.Cluster.Sites)+1)
 	}
-	if units = link.sendUnits(min(units, spare)); units > 0 {
-		pool.recordDonation(link, units)
+	if link.sendUnits(min(units, spare)) > 0 {
+		pool.recordDonation(link)
 	} else if link.queueRecord(); link.session.IsLocal && pool.IsBroker() {
 		pool.recordRequest(0)
 	}

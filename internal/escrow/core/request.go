@@ -120,7 +120,7 @@ func (core *Core) Decide(request *Request) Decision {
 
 // recordRefusal counts a refused request as the pool's activity, by which a return expects a match.
 func (pool *Pool) recordRefusal(request *Request) {
-	pool.stock.activity.AddUnits(pool.core.now, request.Items[0].Units, pool.account.GetCreatedLimit())
+	pool.stock.activity.AddUnits(pool.core.now, rebalance.LimitDemand(request.Items[0].Units, pool.account.GetCreatedLimit()))
 }
 
 // Enqueue makes a copy of request wait, after Decide. Host.CompleteRequest or Cancel ends the wait.

@@ -28,10 +28,10 @@ func (activity *Activity) GetUnits(now time.Duration) int64 {
 	return activity.units
 }
 
-// AddUnits counts units that are requested now, of a pool with createdLimit.
-func (activity *Activity) AddUnits(now time.Duration, units, createdLimit int64) {
+// AddUnits counts units that are requested now.
+func (activity *Activity) AddUnits(now time.Duration, units int64) {
 	const maxUnits = 1 << 53
-	activity.units = min(activity.GetUnits(now)+LimitDemand(units, createdLimit), maxUnits)
+	activity.units = min(activity.GetUnits(now)+units, maxUnits)
 }
 
 // LimitDemand returns the part of a request's units that counts as demand. One huge request says nothing about the next second.
@@ -56,7 +56,7 @@ func GetFairUnits(donor, requester Stock) int64 {
 	return int64((float64(donor.FreeUnits)*requesterWeight - float64(requester.FreeUnits)*donorWeight) / (donorWeight + requesterWeight))
 }
 
-// GetDonation returns what another site, or a member that its broker asks, gives for requestedUnits.
+// GetDonation returns what a member that its broker asks gives for requestedUnits.
 func GetDonation(requestedUnits int64, donor, requester Stock) int64 {
 	fairUnits := GetFairUnits(donor, requester)
 	return min(max(requestedUnits, fairUnits/4), fairUnits)
