@@ -53,6 +53,13 @@ func (pool *Pool) recordDonation(receiver *link) {
 	}
 }
 
+// recordRefill follows a credit. A member whose broker has units need not wait for prefetchGap, which may outlast them.
+func (link *link) recordRefill() {
+	if link.session.Peer == link.pool.broker {
+		link.pool.stock.nextPrefetchAt = 0
+	}
+}
+
 func (pool *Pool) getTargetStock() int64 {
 	return rebalance.GetTargetStock(pool.stock.activity.GetUnits(pool.core.now), pool.IsBroker())
 }

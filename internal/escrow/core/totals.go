@@ -186,6 +186,7 @@ func (link *link) mergeTotals(record *protocol.LinkRecord) error {
 	}
 	if credited > 0 {
 		pool.account.CreditedAt = pool.core.now
+		link.recordRefill()
 		pool.addNewUnits()
 	}
 	if link.payOwedUnits(); received == 0 && credited > 0 && link.session.Peer == pool.origin && pool.IsBroker() {

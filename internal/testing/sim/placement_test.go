@@ -99,6 +99,19 @@ func TestPlacementMovesRightsAndOutranksDemand(t *testing.T) {
 	scenario.finish()
 }
 
+// The shares are checked while the sale runs, so no restore has corrected them yet.
+func TestPrefetchesOfASiteWithoutWeightKeepThePlacement(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 60000)
+	scenario.expectCode(protocol.CodeOK, 0, scenario.makeSitePlacement("placement", 0, 1))
+	scenario.RunFor(placementTimeout)
+	for range 4 {
+		scenario.sellAtSite(2, 20*time.Millisecond, time.Second)
+		scenario.expectSitePercents(100, 0, 0)
+	}
+	scenario.finish()
+}
+
 func TestPlacementDuringACutFinishesAfterTheHeal(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 60000)
