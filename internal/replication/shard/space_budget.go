@@ -69,7 +69,7 @@ func (m *ReplicaManager) loadSpaceBudget() {
 }
 
 // minEstimatedHeadroom dwarfs the excess of GetMaxSize. The exact size would apply the queued rows on the event loop.
-const minEstimatedHeadroom = 256 << 20
+const minEstimatedHeadroom = 64 << 20
 
 func (m *ReplicaManager) measureRows() {
 	for _, r := range m.replicas {

@@ -10,7 +10,7 @@ import (
 const (
 	// A page splits above maxPageRows or maxPageBytes. These bound what a write moves, and what the first one after a clone copies.
 	maxPageRows  = 96
-	maxPageBytes = 16 << 10
+	maxPageBytes = 4 << 10
 	// minGarbageBytes keeps a small page from being rebuilt at every write.
 	minGarbageBytes = 1 << 10
 )
@@ -111,7 +111,7 @@ func (p *page) isOversized() bool {
 
 func (p *page) hasExcessGarbage() bool { return len(p.data) > 3*p.liveSize+minGarbageBytes }
 
-// copyRows returns a page with the bounds of p and the rows of slots, which is not empty. It has room for capacityFactor times as many.
+// copyRows returns a page with the bounds of p and the rows of slots, which is not empty. It has room for capacityFactor times as many, and for values that grow.
 func (p *page) copyRows(owner *pageOwner, slots []rowSlot, capacityFactor int) *page {
 	size := 0
 	for _, slot := range slots {
@@ -120,7 +120,7 @@ func (p *page) copyRows(owner *pageOwner, slots []rowSlot, capacityFactor int) *
 	firstKey, lastKey := p.getKey(slots[0]), p.getKey(slots[len(slots)-1])
 	copied := &page{
 		owner: owner, lowKey: p.lowKey, highKey: p.highKey, prefix: strings.Clone(firstKey[:measureCommonPrefix(firstKey, lastKey)]),
-		slots: make([]rowSlot, len(slots), capacityFactor*len(slots)), data: make([]byte, 0, capacityFactor*size),
+		slots: make([]rowSlot, len(slots), capacityFactor*len(slots)), data: make([]byte, 0, capacityFactor*size+size/8),
 	}
 	for index, slot := range slots {
 		copied.slots[index] = copied.appendRow(p.getKey(slot), p.getValue(slot))

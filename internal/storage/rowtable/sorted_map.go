@@ -124,7 +124,7 @@ func (m *SortedMap) restoreLimits(p *page) {
 // splitPage leaves the lower rows where they are. Keys mostly ascend, so the last page keeps nearly all, and its successor gets room for as many.
 func (m *SortedMap) splitPage(low *page) {
 	highCount, capacityFactor := len(low.slots)/2, 2
-	if low.highKey == "" && len(low.slots) > maxPageRows {
+	if low.highKey == "" && len(low.slots) >= 8 {
 		highCount, capacityFactor = len(low.slots)/8, 9
 	}
 	high := low.copyRows(m.owner, low.slots[len(low.slots)-highCount:], capacityFactor)

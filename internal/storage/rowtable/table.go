@@ -78,7 +78,7 @@ func (size Size) add(other Size) Size {
 // GetSize applies the queued writes.
 func (table *Table) GetSize() Size { return table.queue.getCurrentTree().size }
 
-// GetMaxSize waits for no write. It exceeds GetSize by at most a few MiB.
+// GetMaxSize waits for no write. It exceeds GetSize by at most two batches of queued writes.
 func (table *Table) GetMaxSize() Size { return table.queue.getMaxSize() }
 
 // CountRows returns the number of rows.

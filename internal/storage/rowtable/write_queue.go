@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// maxQueuedWrites take about 2 ms to apply. A read waits for at most twice as many.
-	maxQueuedWrites = 8192
-	maxQueuedBytes  = 1 << 20
+	// maxQueuedWrites take about 0.1 ms to apply, or a page copy each after a clone. A read waits for at most twice as many.
+	maxQueuedWrites = 256
+	maxQueuedBytes  = 32 << 10
 	// slotsPerKey keeps most probes for an absent key to one slot.
 	slotsPerKey = 4
 )
