@@ -34,6 +34,9 @@ So a leader pings each node that a poll may wait for, every 7.5 s, and about onc
 The first version also left a retired witness out of the read quorum if it responded without a record, since it then has no evidence. `TestWipedInitialVoterDoesNotEchoTheVotersAsTheirWitness` lost a write,
 and two tests of necessary stalls resumed: such a witness may have been readmitted, and have lost the record since. It is now skipped only while it does not respond (`responding_retired_witness_skipped`).
 
+The first version also assumed that half of the timeout holds eight pings. With a simulated timeout of 537 ms and round trips of 150 ms, the first pong came too late, and idle leaders retired and readmitted live nodes for ever (`TestLossSeeds`, seed 76).
+A retirement now counts its eight unanswered pings.
+
 ## Tests
 
 `TestLongAbsentWitnessCanHoldTheOnlyRecord` was the proof above, and is now the expected failure `TestAssumptionRetiredWitnessHoldsTheOnlyRecord`. Four tests bound that loss: the witness is readmitted before the snapshot, or

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,14 +13,23 @@ import (
 // Rule 19, modelled in spec/retirement.pml. Only a leader retires a witness, by a commit, so a poll never decides by a timeout
 // to skip one. A readmission is a commit too, so a node that has it on record halts the disks from before it.
 
-// pingsPerTimeout makes a retirement take eight consecutive pings without a response. They begin after half of the timeout.
-const pingsPerTimeout = 16
+const (
+	// minUnansweredPings are sent in the second half of the timeout, or in as many ticks if that is longer.
+	minUnansweredPings = 8
+	pingsPerTimeout    = 2 * minUnansweredPings
+)
+
+// monitoredNode is the silence of one node.
+type monitoredNode struct {
+	// selectedAt is when the node was first selected in this term, and silentSince the later of that and its last pong.
+	selectedAt, silentSince time.Duration
+	unansweredPingCount     int
+}
 
 // WitnessMonitor is a leader's failure detector for the nodes that a poll waits for. Times are Replica.GetClock values.
 type WitnessMonitor struct {
-	// monitoredSince holds the time at which each node was first selected in this term.
-	monitoredSince map[topology.NodeID]time.Duration
-	nextPing       time.Duration
+	states   map[topology.NodeID]*monitoredNode
+	nextPing time.Duration
 	// references is the subset of nodes that listReferenceWitnesses returns.
 	nodes, references []topology.NodeID
 }
@@ -40,19 +50,22 @@ func (monitor *WitnessMonitor) Update(s *State, pongTimes map[topology.NodeID]ti
 	}
 	isReferenceNeeded := false
 	for _, id := range monitor.nodes {
-		pongTime, since := pongTimes[id], monitor.monitoredSince[id]
-		wasRetired, silentSince := slices.Contains(current.RetiredWitnesses, id), max(pongTime, since)
-		isSuspected := now-silentSince >= timeout/2
+		node := monitor.states[id]
+		if pongTimes[id] > node.silentSince {
+			node.silentSince, node.unansweredPingCount = pongTimes[id], 0
+		}
+		wasRetired, isSuspected := slices.Contains(current.RetiredWitnesses, id), now-node.silentSince >= timeout/2
 		if isPingDue && (wasRetired || isSuspected) {
 			pinged = append(pinged, id)
+			node.unansweredPingCount++
 		}
-		hasFailed := now-silentSince >= timeout && !slices.Contains(group.ListNodes(current.Voters), id)
+		hasFailed := now-node.silentSince >= timeout && node.unansweredPingCount >= minUnansweredPings && !slices.Contains(group.ListNodes(current.Voters), id)
 		if len(monitor.references) > 0 && id.GetSiteIndex() != s.Shard.GetSiteIndex() {
 			// The last pongs before a cut are about half of the timeout apart.
-			hasFailed = hasFailed && lastReferencePong-silentSince >= timeout*3/4
+			hasFailed = hasFailed && lastReferencePong-node.silentSince >= timeout*3/4
 			isReferenceNeeded = isReferenceNeeded || isSuspected && !wasRetired
 		}
-		if wasRetired && (pongTime <= since || failpoint.IsEnabled("witness_not_readmitted")) || hasFailed && !failpoint.IsEnabled("witness_not_retired") {
+		if wasRetired && (node.silentSince == node.selectedAt || failpoint.IsEnabled("witness_not_readmitted")) || hasFailed && !failpoint.IsEnabled("witness_not_retired") {
 			retired = append(retired, id)
 		}
 	}
@@ -77,14 +90,10 @@ func (monitor *WitnessMonitor) selectNodes(nodes []topology.NodeID, now time.Dur
 	if slices.Equal(nodes, monitor.nodes) {
 		return
 	}
-	previous := monitor.monitoredSince
-	monitor.nodes, monitor.monitoredSince = nodes, map[topology.NodeID]time.Duration{}
+	previous := monitor.states
+	monitor.nodes, monitor.states = nodes, map[topology.NodeID]*monitoredNode{}
 	for _, id := range nodes {
-		since, found := previous[id]
-		if !found {
-			since = now
-		}
-		monitor.monitoredSince[id] = since
+		monitor.states[id] = cmp.Or(previous[id], &monitoredNode{selectedAt: now, silentSince: now})
 	}
 }
 

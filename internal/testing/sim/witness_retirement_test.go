@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/timing"
 	"github.com/escrowd/escrowd/internal/cluster/topology"
+	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/testing/knownbug"
 )
 
@@ -159,13 +161,18 @@ func TestAssumptionOnlyAddedSiteIsRetiredOnSnapshots(t *testing.T) {
 	})
 }
 
+// The second half of the short timeout is less than a round trip and two ticks.
 func TestRespondingNodesAreNeverRetired(t *testing.T) {
 	t.Parallel()
-	scenario := newScenario(t, Config{ShardCounts: []int{4, 9}}, 9000)
-	scenario.grantAndWaitForReports()
-	appliedIndex := scenario.getGroup(0).status.AppliedIndex
-	scenario.RunFor(3 * retirementDelay)
-	scenario.require(scenario.getGroup(0).status.AppliedIndex == appliedIndex, "status=%+v, expected appliedIndex=%d", scenario.getGroup(0).status, appliedIndex)
+	for _, timeout := range []time.Duration{defaultReplacementTimeout, 500 * time.Millisecond} {
+		scenario := newScenario(t, Config{
+			ShardCounts: []int{4, 9, 3}, MinRoundTrip: time.Millisecond, MaxRoundTrip: 3 * timing.SiteRoundTrip, Tuning: shard.Tuning{ReplacementTimeout: timeout},
+		}, 9000)
+		scenario.grantAndWaitForReports()
+		appliedIndex := scenario.getGroup(0).status.AppliedIndex
+		scenario.RunFor(3 * retirementDelay)
+		scenario.require(scenario.getGroup(0).status.AppliedIndex == appliedIndex, "status=%+v, expected appliedIndex=%d", scenario.getGroup(0).status, appliedIndex)
+	}
 }
 
 // runWithRetiredWitness runs a test for a local and a remote witness, which it has stopped.
