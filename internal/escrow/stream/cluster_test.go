@@ -98,7 +98,9 @@ func (shard *testShard) electLeader(keptCount int) {
 		Shard: shardIDs[shard.index], Term: term, Log: leader, Detector: leader,
 		SelectSubstitute: func(peer topology.ShardID) topology.ShardID { return peer },
 		Send: func(to topology.ShardID, packet *protocol.StreamPacket) {
-			cluster.sendPacket(delivery{from: shard.index, to: getShardIndex(to), term: term, packet: packet})
+			if !leader.isMuted {
+				cluster.sendPacket(delivery{from: shard.index, to: getShardIndex(to), term: term, packet: packet})
+			}
 		},
 	})
 	shard.leader, leader.confirmedAt = leader, leader.clock

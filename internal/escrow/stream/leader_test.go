@@ -34,7 +34,7 @@ type testLeader struct {
 	shard *testShard
 
 	clock, suspendedTime, resumesAt, wakeAt time.Duration
-	hasSlowClock                            bool
+	hasSlowClock, isMuted                   bool
 	inbox                                   []delivery
 
 	state          loggedState

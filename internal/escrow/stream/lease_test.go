@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/escrow/floor"
 )
 
@@ -115,4 +116,68 @@ func TestFrozenShardAcknowledgesNothingForItsPredecessor(t *testing.T) {
 		origin.electLeader(0)
 		cluster.returnUnit(memberIndex, 0)
 	})
+}
+
+func TestNewLeaderRequestsAndReturnsNothingBeforeItsTenure(t *testing.T) {
+	runAtEachPhase(t, func(cluster *testCluster) {
+		broker := cluster.shards[remoteBrokerIndex]
+		broker.electLeader(0)
+		broker.leader.startReturn(0)
+		session := broker.leader.GetSession(shardIDs[originIndex])
+		wait := cluster.runUntil("a lease or the return", time.Second, func() bool { return session.IsLeased || len(broker.leader.returns) == 0 })
+		if wait < floor.ConfirmationDuration {
+			t.Errorf("wait=%v, expected at least %v", wait, floor.ConfirmationDuration)
+		}
+	})
+}
+
+func TestNewBrokerAcknowledgesAfterTheBoundsOfItsPredecessor(t *testing.T) {
+	runAtEachPhase(t, func(cluster *testCluster) {
+		cluster.setRoutes(remoteBrokerIndex, remoteMemberIndex, cutRoute)
+		cluster.shards[remoteBrokerIndex].electLeader(0)
+		cluster.returnUnit(originIndex, 0)
+	})
+}
+
+func TestDeposedMemberAcknowledgesNoBound(t *testing.T) {
+	runAtEachPhase(t, func(cluster *testCluster) {
+		member := cluster.shards[remoteMemberIndex]
+		member.electLeader(0)
+		cluster.runFor(time.Second)
+		// The broker's next leader hears only the deposed member.
+		member.leader.isMuted, member.deposedShare = true, 1
+		cluster.shards[remoteBrokerIndex].electLeader(0)
+		cluster.returnUnit(originIndex, 0)
+	})
+}
+
+func TestHolderRowOutlastsTheLoweringsOfItsPeer(t *testing.T) {
+	runAtEachPhase(t, func(cluster *testCluster) {
+		// The member withdraws its floors. Its broker does not learn that, and passes them on under one more lease.
+		cluster.routes[memberIndex][originIndex] = cutRoute
+		for poolIndex := range poolCount {
+			cluster.shards[originIndex].setQuery(poolIndex, memberIndex, false)
+		}
+		cluster.runFor(300 * time.Millisecond)
+		cluster.setRoutes(originIndex, remoteBrokerIndex, cutRoute)
+		cluster.runFor(holderIdleTimeout - 200*time.Millisecond)
+		cluster.shards[memberIndex].electLeader(0)
+		cluster.returnUnit(memberIndex, 0)
+	})
+}
+
+func TestEachPacketReplacesTheLease(t *testing.T) {
+	leader := newTestCluster(t, 0).shards[originIndex].leader
+	for index, test := range []struct {
+		toTerm            uint64
+		hasEcho, expected bool
+	}{{leader.Term, true, true}, {leader.Term, false, false}, {leader.Term, true, true}, {leader.Term - 1, true, false}} {
+		packet := &protocol.StreamPacket{ToTerm: test.toTerm, Sequence: uint64(index + 1), Base: uint64(index), IsComplete: true}
+		if test.hasEcho {
+			packet.LeaseStart, packet.LeaseDuration = leader.clock, floor.SiteLeaseDuration
+		}
+		if session, _ := leader.Receive(shardIDs[remoteBrokerIndex], 1, packet); session.IsLeased != test.expected {
+			t.Errorf("packet=%+v at term=%d: IsLeased=%t, expected %t", packet, leader.Term, session.IsLeased, test.expected)
+		}
+	}
 }
