@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"pgregory.net/rapid"
 
 	"github.com/escrowd/escrowd/internal/base/callframe"
@@ -80,7 +81,7 @@ func FuzzDecodeResult(f *testing.F) {
 	f.Add([]byte(`{"index":1,"status":102}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
 		var decoded result
-		if decoded.decodeLine(line) == nil && (decoded.Index < 0 || decoded.Count < 1 || decoded.Status >= 200 && len(decoded.Body) == 0) {
+		if decoded.decodeLine(line) == nil && (decoded.Index < 0 || decoded.Count < 1 || decoded.Status >= 200 && jsontext.Value(decoded.Body).Kind() != '{') {
 			t.Errorf("line=%q gave result=%+v", line, decoded)
 		}
 	})
