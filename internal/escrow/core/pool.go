@@ -162,6 +162,7 @@ func (pool *Pool) advance() {
 	if pool.refuseWaiters(&view) {
 		pool.serveWaiters(&view)
 	}
+	pool.refuseSurplusRequests()
 	if view.hasDemand {
 		pool.serveDemands(&view, false)
 	}
@@ -205,7 +206,8 @@ func (pool *Pool) linkToBroker() {
 	}
 }
 
-// IsScarce reports whether the shard has run out, or is about to.
+// IsScarce reports whether the shard has run out, or the pool is about to.
 func (pool *Pool) IsScarce() bool {
-	return pool.queue.waitingCount > 0 || pool.account.GetFree() < rebalance.MinStock
+	return pool.queue.waitingCount > 0 || pool.account.GetFree() < rebalance.MinStock ||
+		rebalance.IsSellingOut(pool.stock.activity.GetUnits(pool.core.now), pool.account.GetKnownLimit())
 }

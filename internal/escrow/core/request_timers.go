@@ -18,6 +18,8 @@ const (
 	// Within recentReturnTime of a deferred return, a refusal waits refusalDelay for a match.
 	recentReturnTime = 250 * time.Millisecond
 	refusalDelay     = 20 * time.Millisecond
+	// maxDelayedCount requests nearly always have a subset that matches a return.
+	maxDelayedCount = 8
 )
 
 // requestTimers has a queue for each delay, so that each is in order. A completed request stays until it reaches the front.
@@ -85,6 +87,18 @@ func (core *Core) delayRefusal(request *Request, refuter *Pool) {
 		request.refuter = refuter
 		core.requests.refusals.push(requestTimer{core.now + refusalDelay, request})
 		request.setSuspended(false) // It waits only for a match, and so draws no units of its other pools.
+	}
+}
+
+// refuseSurplusRequests ends the oldest delayed refusals while a match has enough candidates without them.
+func (pool *Pool) refuseSurplusRequests() {
+	for pool.queue.waitingCount > maxDelayedCount {
+		pool.queue.skipAbsent()
+		oldest := pool.queue.findFirstWaiting().request
+		if oldest.refuter != pool {
+			return
+		}
+		oldest.complete(Decision{Outcome: OutcomeSoldOut, Pool: pool})
 	}
 }
 

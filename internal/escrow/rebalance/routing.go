@@ -58,3 +58,10 @@ func IsSpread(now time.Duration, share Share, attempts *rate.Attempts, cluster *
 	hasUnits := share.FreeUnits >= minUnits && !share.IsScarce && share.Limit >= 2*spreadUnits*int64(len(cluster.Sites))
 	return hasUnits || attempts.GetRate(now) >= minRate
 }
+
+// IsSellingOut reports whether one shard's Activity of recentUnits would use up limit within about half a minute. Such a pool's
+// grants stay at its brokers, because a return at a member finds no request to match once the pool has sold out.
+func IsSellingOut(recentUnits, limit int64) bool {
+	const activityCount = 64
+	return recentUnits > limit/activityCount
+}
