@@ -159,6 +159,7 @@ func (pool *Pool) advance() {
 	}
 	pool.serveWaiters(&view)
 	pool.matchReturns()
+	pool.endNeedlessDeferrals()
 	if pool.refuseWaiters(&view) {
 		pool.serveWaiters(&view)
 	}

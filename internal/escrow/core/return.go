@@ -100,6 +100,8 @@ func (pool *Pool) isCountFree() bool {
 
 func (item ReturnItem) isBlocking() bool { return !item.Pool.isCountFree() }
 
+func (item ReturnItem) hasFloor() bool { return item.Pool.proof.publishedCount > 0 }
+
 // MayApply reports whether a return of items may be applied at once. RecordReturn must then follow.
 func (core *Core) MayApply(items []ReturnItem) bool {
 	return !slices.ContainsFunc(items, ReturnItem.isBlocking)
@@ -122,17 +124,16 @@ func (core *Core) RecordReturn(items []ReturnItem) {
 func (core *Core) StartReturn(planned *Return) {
 	waiting := new(*planned)
 	waiting.Items = append(waiting.inlineItems[:0], planned.Items...)
-	index := slices.IndexFunc(waiting.Items, func(item ReturnItem) bool { return item.Pool.proof.publishedCount > 0 })
+	index := slices.IndexFunc(waiting.Items, ReturnItem.hasFloor)
 	if index < 0 {
-		core.lowerFloors(waiting)
-		return
+		index = max(0, slices.IndexFunc(waiting.Items, ReturnItem.isBlocking))
 	}
 	pool, queues := waiting.Items[index].Pool, &core.returns
 	for _, item := range waiting.Items {
 		item.Pool.returns.deferredCount++
 	}
 	pool.returns.deferred, pool.returns.deferredAt = append(pool.returns.deferred, waiting), core.now
-	if pool.touch(); len(pool.returns.deferred) == 1 && pool.isDue(waiting, false) {
+	if pool.touch(); len(pool.returns.deferred) == 1 && pool.queue.waitingCount == 0 && pool.isDue(waiting, false) {
 		pool.lowerFloorsForDeferred(1)
 	} else if !pool.returns.isListed {
 		if len(queues.deferringPools) == 0 {
@@ -192,6 +193,15 @@ func (pool *Pool) expectsMatch(deferred *Return) bool {
 		units = releaseMatchUnits
 	}
 	return deferred.IsMatchable && pool.proof.bound < minQueryUnits && pool.stock.activity.GetUnits(pool.core.now) >= units*int64(len(pool.returns.deferred))
+}
+
+// endNeedlessDeferrals follows matchReturns. A return that would lower no floor gains nothing by a slot.
+func (pool *Pool) endNeedlessDeferrals() {
+	count := 0
+	for deferred := pool.returns.deferred; count < len(deferred) && !slices.ContainsFunc(deferred[count].Items, ReturnItem.hasFloor); {
+		count++
+	}
+	pool.lowerFloorsForDeferred(count)
 }
 
 // lowerFloorsForDeferred takes the oldest deferred returns.
