@@ -87,7 +87,9 @@ Each entry records one decision or bug: the problem, the options with their numb
 
 - [The commit path](commit-path.md)
 - [Appending to both followers, or batching the third copy](third-copy.md)
-- [Flush pacing](flush-pacing.md)
+- [Flush pacing](flush-pacing.md), which [pacing the event loop](loop-pacing.md) has replaced
+- [Rows in pages, and holds in expiry order](row-pages.md)
+- [The outcome index's load, and the size of record writes](index-load.md)
 - [Applying entries: the index, the rows and the holds](applying-entries.md)
 - [The background cost of replication](replication-cost.md)
 - [Election timing](election-timing.md)

@@ -1,5 +1,6 @@
 # Flush pacing
 
+[Pacing the event loop](loop-pacing.md) has replaced this mechanism.
 The code of the last choice, in which a small batch waits for the commit, is only in `57ca07e`: [the merge omitted it](merge-of-the-features.md#omitted).
 
 ## Problem
