@@ -140,7 +140,7 @@ func BenchmarkHandler(b *testing.B) {
 			}
 			defer socket.Close()
 			var request fasthttp.RequestCtx
-			request.Init2(rawio.NewConn(socket.(*net.TCPConn)), nil, false)
+			request.Init2(&clientConn{Conn: rawio.NewConn(socket.(*net.TCPConn))}, nil, false)
 			request.Request.Header.SetMethod(benchmark.method)
 			request.Request.SetRequestURI(benchmark.path)
 			var body strings.Reader
