@@ -72,7 +72,8 @@ Each entry records one decision or bug: the problem, the options with their numb
 - [Ids that a shop computes](own-ids.md)
 - [Batching and failover in the Go client](client-batching.md)
 - [A waiting call costs only its memory](client-backlog.md)
-- [The stream protocol](stream-protocol.md)
+- [The stream protocol](stream-protocol.md), and its [binary frames](binary-frames.md)
+- [Groups of calls, and the distance to TigerBeetle](call-groups.md)
 - [The Go client's path for other languages](proxy.md)
 - [Proxies, and input that was ignored](proxies-and-ignored-input.md)
 - [Load balancers](load-balancers.md)
