@@ -614,7 +614,11 @@ describe("a secured cluster with three replicas", () => {
     await waitForText(page, "#pools .state", /^awaits settlementquarantined: 893$/);
     await waitForText(page, '#pools [data-label="Confirmed"]', /^~7$/);
 
-    await cluster.runCommand("cluster", "settle", "--assume-sold");
+    // No shard has survived, so a close may be lost, and the settlement closes the pool.
+    const { stderr } = await cluster.runCommand("cluster", "settle", "--assume-sold");
+    assert.match(stderr, /No shard has survived.*escrowd pool open/);
+    await waitForText(page, "#pools .state", /^closed$/);
+    await cluster.runCommand("pool", "open", "show");
     await waitForText(page, "#pools .state", /^sold out$/);
     await waitForText(page, "#findings .good", "3 of 3 shards selling");
   });

@@ -18,7 +18,7 @@ import { chromium } from "playwright-core";
 /** @typedef {{directory: string, urls: string[], stop: () => Promise<void>}} Cluster */
 /**
  * @typedef {Cluster & {
- *   runCommand: (...command: string[]) => Promise<{stdout: string}>,
+ *   runCommand: (...command: string[]) => Promise<{stdout: string, stderr: string}>,
  *   startNode: (name: string) => void,
  *   killNode: (name: string) => Promise<void>,
  * }} ReplicatedCluster
