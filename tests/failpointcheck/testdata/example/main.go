@@ -7,7 +7,10 @@ import (
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 )
 
-func main() { println(getValue()) }
+// manual puts a failpoint's name into every build, as the embedded manual of escrowd does.
+const manual = "The failpoint returns_wrong_value changes the value."
+
+func main() { println(manual, getValue()) }
 
 func getValue() int {
 	failpoint.Count("reached_path")
