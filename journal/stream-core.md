@@ -39,8 +39,8 @@ The burst's hot show, with 8 shards per site:
 | Streams | 182.3 | 2.61 | 99.84 |
 | Coarse reports while other sites have enough, and receipts that wait for another record | 179 | 2.46 | 99.93 |
 
-On every hundredth pool of the burst, the old core had 196.7 ms, 4.73 messages and 99.99%, and the second row had 159.1 ms, 2.18 and 99.86%. Refusals took 172 and 169 ms. These runs precede the ranks below.
-Exact reports of floors are about 0.9 of the remaining records per response, because each grant in an exhausted pool raises a floor at four sites. The target of 1.5 needs fewer of those.
+On every hundredth pool of the burst, the old core had 196.7 ms, 4.73 messages and 99.99%, and the second row had 159.1 ms, 2.18 and 99.86%. Refusals took 172 and 169 ms. These runs precede the ranks below; a later one had 159.5 ms, 2.14 and 99.75%.
+Of those 2.14, exact floors for other sites are 0.61, since each change in an exhausted pool goes to four sites. Starting and ending queries takes about 0.4, and demands 0.35. The target is 1.5.
 
 ## The last units of carts
 
@@ -63,16 +63,39 @@ Each pool sent its units to its own oldest request, so they met nowhere. The p99
 The last row made `resale-churn` worse, at 190 ms against 151, with 21,474 lowerings against 8,400. Removing the deadline of releases changed nothing.
 The wrong guess was that arrival order is fair and therefore fast. Each pool's oldest request differs, and has often ended by the time that the units arrive.
 
+## Returns into a sold-out pool
+
+`resale-churn` releases nine in ten grants again. The first version's releases took 554 ms at the p99, twice the prototype's. A log of every lowering showed why: nearly all late ones were at members.
+The pools had been spread while they had units, so a tenth of the grants lived at members, and once a pool was scarce no request came there to match. The prototype had sent every id to a broker.
+
+| Change, each on top of the last | Releases | With seats | Lowerings | `onsale-15`, with seats |
+| --- | --- | --- | --- | --- |
+| None | 554 | 151 | 8,400 | |
+| **A pool that one shard's requests would sell out in half a minute is not spread** | 362 | 142 | 3,456 | 23 |
+| At most 16 refusals of a pool wait for a match, and the oldest leaves first | 366 | 143 | 3,394 | 15 |
+| At most 4 (it granted 1.7% fewer) | 388 | 145 | 3,512 | 6 |
+| **At most 8** (0.4% fewer) | 362 | 142 | 3,497 | 9 |
+| **A return behind an earlier lowering may still match** | 357 | 135 | 1,740 | |
+
+The delay of refusals was meant for quiet pools, but in a hot one with steady releases it held every refusal for 20 ms. The old core's figure for `onsale-15` is 5.
+
 ## What got worse
 
 | Workload, p99 in ms | Old | Streams | Cause |
 | --- | --- | --- | --- |
-| `resale-churn`: with seats; releases | 71; 242 | 151; 557 | Returns wait for a slot. It sends 0.44 records per response, against 2.33 |
-| The same with hashed ids | 96; 287 | 151; 441 | |
-| `remote-releases`: with seats; releases | 5; 200 | 206; 642 | No hand-offs. The prototype had 58 with them, and 404 without |
-| `cart-churn`: with seats; releases | 426; 883 | 1,031; about 1,100 | Above |
+| `resale-churn`: with seats; releases | 71; 242 | 135; 357 | A member's returns wait for a slot. It sends 0.20 records per response, against 2.33 |
+| The same with hashed ids | 96; 287 | 151; 452 | |
+| `moving-hot-spot`: with seats; releases | 6; 159 | 10; 464 | No hand-offs |
+| `remote-releases`: with seats; releases | 5; 200 | 199; 651 | No hand-offs. The prototype had 58 with them, and 404 without |
+| `cart-churn`: with seats; releases | 426; 883 | 892; 1,131 | Above |
+| `opening-during-cut`: the median `503` | 0 | 328 | It is exact, so it waits for new reports |
+| `regional-hour`: flushes per response, at 3 responses/s | 15 | 35 to 40 | Probably holder rows and lease confirmations of sessions that wake and go idle |
 
-The switch needs these closed, and the conversion of stored hand-offs. Until then a tagged build must not open a directory of the other core: it would count handed units twice.
+A broker's `core.Pool` takes 416 bytes and each link 256, beside the ledger's 408 and 144. With four links that is 2.4 KB by the sizes of the structures, against 6.5 KB before and a target of 1.
+
+The first four rows have one cause: a return cannot travel to the requests. The modelled hand-offs join only brokers, so they would fix two. A hand-off from a member to its broker needs a model first.
+
+The switch also needs the conversion of stored hand-offs. Until then a tagged build must not open a directory of the other core: it would count handed units twice.
 [streams_excluded.txt](../internal/testing/sim/testdata/streams_excluded.txt) lists each simulator test that it does not pass, with the reason.
 
 ## Constants
@@ -91,5 +114,6 @@ The switch needs these closed, and the conversion of stored hand-offs. Until the
 - **Two shards of one node responded to each other for ever** within one iteration, since local packets had no interval. They now have 50 µs.
 - **Heartbeats kept each other awake** when the round trip exceeded their interval, so a cluster never fell silent.
 - **Units stayed in flight** when their receiver failed over before its credit committed: the packet was delivered, and the sender's session went idle. A link that awaits a receipt now keeps it awake.
+- **A renewed query never got its response** if the source had missed the end of the last one, so a choice in a cut probed its options one at a time and timed out. A standing report now counts at once.
 - **A match never looked past the first 64 requests**, so returns that fitted later ones waited for their slot.
-- The model found two more before the code ran: [a deposed member ended a lowering, and a new incarnation acknowledged for its predecessor](shard-stream-model.md).
+- [A review](stream-review.md) found two more. The model found another two before the code ran: [a deposed member ended a lowering, and a new incarnation acknowledged for its predecessor](shard-stream-model.md).
