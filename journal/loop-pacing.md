@@ -58,7 +58,7 @@ One of the overloaded runs of this build failed its checks, and its report was n
 - **Wake-ups.** With an iteration every 8 ms, the scheduler was still a quarter of the CPU: each packet wakes a reader, whether or not the loop runs. The prototype avoided that by sleeping on the process's only thread, which left a third of a two-core machine idle.
   An overloaded response still takes 0.3 to 0.4 context switches. The next step is one thread that polls every socket itself.
 - **Cache misses.** The rest of the profile is flat, and its largest entries are first touches of pools and rows. A bare job takes 1.2 µs per decision in batches, and 5.7 for single callers.
-- **At light load, nothing here is on the path.** Of a median call's 1.43 ms, 0.40 are outside the node, 0.36 the two synced writes, 0.16 the previous flush, 0.08 the hand-off to the disk thread, and 0.44 five steps between threads and nodes.
+- **At light load, nothing here is on the path.** In an earlier trace of a median call's 1.43 ms, 0.40 are outside the node, 0.36 the two synced writes, 0.16 the previous flush, 0.08 the hand-off to the disk thread, and 0.44 five steps between threads and nodes.
   The target needs 0.4 ms less: that is about all of the wait for the previous flush, the hand-off and the second write. The last two are there for frozen file systems and damaged frames.
 
 ## The baseline's p99 was its p90
