@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
@@ -9,7 +10,7 @@ import (
 
 // A match applies deferred returns and grants in one batch, so that no count that a shard relies on falls.
 
-// maxMatchAttempts bounds the deferred returns whose pools one advance looks for among the requests.
+// maxMatchAttempts bounds the deferred returns whose pools one advance looks for among the requests, and the searches for each.
 const maxMatchAttempts = 4
 
 // match is some returns and requests of one pool. Only the first rebalance.MaxMatchCount of each are candidates.
@@ -65,40 +66,50 @@ func (request *Request) canTake(deferred *Return) bool {
 
 // matchLike reports whether it has applied a match of returns with the same blockers as first.
 func (pool *Pool) matchLike(first *Return) bool {
-	var returnUnits, requestUnits rebalance.Quantities
-	var returnBuffer [rebalance.MaxMatchCount]*Return
-	var requestBuffer [rebalance.MaxMatchCount]*Request
-	found := match{returnBuffer[:0], requestBuffer[:0]}
+	var returnUnits rebalance.Quantities
+	var returnBuffer [2][rebalance.MaxMatchCount]*Return
+	var requestBuffer [2][rebalance.MaxMatchCount]*Request
+	candidates := match{returnBuffer[0][:0], requestBuffer[0][:0]}
 	for _, deferred := range pool.returns.deferred[:min(len(pool.returns.deferred), rebalance.MaxMatchCount)] {
 		if deferred.IsMatchable && hasSameBlockers(first, deferred) {
 			returnUnits.Add(deferred.findUnits(pool))
-			found.returns = append(found.returns, deferred)
+			candidates.returns = append(candidates.returns, deferred)
 		}
 	}
 	pool.queue.skipAbsent()
 	items := pool.queue.items[pool.queue.start:]
 	for _, item := range items[:min(len(items), 4*rebalance.MaxMatchCount)] {
-		if item.state == itemWaiting && !requestUnits.IsFull() && item.request.canTake(first) {
-			requestUnits.Add(item.neededUnits)
-			found.requests = append(found.requests, item.request)
+		if item.state == itemWaiting && len(candidates.requests) < rebalance.MaxMatchCount && item.request.canTake(first) {
+			candidates.requests = append(candidates.requests, item.request)
 		}
 	}
 	spareUnits := pool.getAvailableUnits()
 	if pool.queue.isGathering {
 		spareUnits = 0
 	}
-	returnIndexes, requestIndexes := rebalance.FindMatch(&returnUnits, &requestUnits, spareUnits)
-	found = match{selectIndexes(found.returns, returnIndexes), selectIndexes(found.requests, requestIndexes)}
-	if returnIndexes == 0 || !found.isSafe() {
-		return false
+	for range maxMatchAttempts {
+		var requestUnits rebalance.Quantities
+		for _, request := range candidates.requests {
+			requestUnits.Add(request.findItem(pool).neededUnits)
+		}
+		returnIndexes, requestIndexes := rebalance.FindMatch(&returnUnits, &requestUnits, spareUnits)
+		if returnIndexes == 0 {
+			break
+		}
+		found := match{appendSelected(returnBuffer[1][:0], candidates.returns, returnIndexes), appendSelected(requestBuffer[1][:0], candidates.requests, requestIndexes)}
+		if found.isSafe() {
+			pool.returns.deferred = slices.DeleteFunc(pool.returns.deferred, func(deferred *Return) bool { return slices.Contains(found.returns, deferred) })
+			found.apply(pool.core)
+			return true
+		}
+		// The selected requests may compete for the units of another pool.
+		lastIndex := bits.Len32(requestIndexes) - 1
+		candidates.requests = slices.Delete(candidates.requests, lastIndex, lastIndex+1)
 	}
-	pool.returns.deferred = slices.DeleteFunc(pool.returns.deferred, func(deferred *Return) bool { return slices.Contains(found.returns, deferred) })
-	found.apply(pool.core)
-	return true
+	return false
 }
 
-func selectIndexes[Element any](elements []Element, indexes uint32) []Element {
-	selected := elements[:0]
+func appendSelected[Element any](selected, elements []Element, indexes uint32) []Element {
 	for index, element := range elements {
 		if indexes>>index&1 == 1 {
 			selected = append(selected, element)
