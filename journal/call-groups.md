@@ -46,8 +46,8 @@ Alternating runs of `benchmarks/peers` against the change's predecessor, three o
 | The loop on one thread (`60bd9a70`) | `Batch`, 32 | 487 (436–500) → 559 (559–560) | 8.0 → 7.9 |
 | | 4,096 callers, 32 | 324 (312–328) → 369 (362–392) | 10.3 → 10.6 |
 
-Only `Batch`, the window and the thread raise the rate clearly beyond the noise. The first rows of groups are far below the prototype's 26%, because the prototype also skipped the allocator's
-lookups and its heap object, which came later. No change slowed a lone caller beyond the noise, which is about 25%.
+Only `Batch`, the window and the thread raise the rate clearly beyond the noise. The first rows of groups are far below the prototype's 26%, probably because the prototype also skipped the allocator's
+lookups and its heap object, which came later. A lone caller was timed with the frames, the groups, the bookkeeping, the probe and the whole build. None slowed it beyond the noise, which is about 25%.
 
 One rare path, the return of units to the operator after a recovery, had made every call and every confirm's record escape to the heap. Nothing tests for that.
 
@@ -83,6 +83,7 @@ The whole build against release 0.6.0, with the changes to storage. The five cor
 
 TigerBeetle was built from source in release mode, and uses direct I/O. In two runs each, 2, 4 and 8 clients gave it 392, 389 and 408 in batches, 4 and 8 gave 134 and 164 with holds, and 1, 2 and 4 gave 38, 37 and 13 with
 256 callers. The table uses the best of each. In that quieter series escrowd's batches reached 653 (633–672), at 4.8 µs. TigerBeetle did not run on the 32-core machine.
+A last series on five cores, at `4148d191` and as busy, gave 573 (543–627) against 404 (399–448) in batches, at 5.3 µs. With 256 callers it gave 101 (99–115) against 26 (21–45), a range too wide for a ratio.
 
 ## Budgets, and what stands in the way
 
@@ -100,7 +101,7 @@ CPU per batched decision on three replicas, from two profiles on five cores, bef
 
 | Target | Reached | Limit | In the way |
 | --- | --- | --- | --- |
-| Batches, 3 times TigerBeetle | 1.3, and 1.6 in the quieter series | Three loops at 3.6 µs give 830,000/s. The bare job gives 1,750,000 | 1.2 million/s needs loops of 2.5 µs. On five cores it also needs 4.2 µs for nodes and client together, against 6.2 to 7.7 |
+| Batches, 3 times TigerBeetle | 1.3, 1.4 and 1.6 in three series | Three loops at 3.6 µs give 830,000/s. The bare job gives 1,750,000 | 1.2 million/s needs loops of 2.5 µs. On five cores it also needs 4.2 µs for nodes and client together, against 6.2 to 7.7 |
 | 3 µs per decision | 4.8 to 5.9 on five cores, 7 to 10 on 32 | 1.3 | The profile is flat. A grant reads a pool's state in three objects and three maps, and each entry is copied at every layer. Data that crosses cores costs a third more on 32 |
 | Holds, 2 times | 1.3 | About 2 grants: one record for the hold, and one for its end | A hold costs 3.6 grants. Its row is put, deleted and checkpointed on three replicas, and an expiry's lookup is not prefetched |
 | 256 callers, 4 times | 2.1 | The bare job gives 243,000/s, or 6 times | The rate is 256 over the latency, so it needs 1.6 ms, against 2.8. It is 2.1 ms even on tmpfs, with loops that are half idle: a call passes about ten wakeups, and the costs of Raft and sockets are per commit |
