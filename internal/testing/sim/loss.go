@@ -42,7 +42,9 @@ type lossState struct {
 	unorderedReleases map[string]bool
 	// lostOrders has, until the settlement, the last commits of destroyed nodes for the ids with unanswered writes.
 	lostOrders map[string]*disaster.OrderLine
-	lostWrites map[string][]lostWrite
+	// emptiedOrders holds those of the ids whose last commit left no unit. It outlasts the settlement.
+	emptiedOrders map[string]bool
+	lostWrites    map[string][]lostWrite
 	// closedIDs had a line with protocol.OutcomeCancelled.
 	closedIDs map[string]bool
 }
@@ -52,6 +54,7 @@ func newLossState() lossState {
 		retiredShards: map[protocol.Retirement]*committedShard{}, unverifiedCalls: map[*Call]bool{},
 		unverifiedRefusals: map[string]bool{}, unorderedReleases: map[string]bool{},
 		lostOrders: map[string]*disaster.OrderLine{}, lostWrites: map[string][]lostWrite{}, closedIDs: map[string]bool{},
+		emptiedOrders: map[string]bool{},
 	}
 }
 

@@ -291,6 +291,7 @@ func (simulator *Simulator) saveLostOrders(nodes []topology.NodeID) {
 			for _, source := range ledgers[simulator.getHome(id)] {
 				if line, known := readLostOrder(source, calls), simulator.loss.lostOrders[id]; line != nil && (known == nil || known.State.Version <= line.State.Version) {
 					simulator.loss.lostOrders[id] = line
+					simulator.loss.emptiedOrders[id] = !slices.ContainsFunc(line.State.Items, func(item protocol.Item) bool { return item.Remaining > 0 })
 				}
 			}
 		}

@@ -103,6 +103,8 @@ func (simulator *Simulator) checkRepeatsOfLostWrites() {
 
 func (simulator *Simulator) isUnverified(call *Call) bool {
 	showsOrder := call.Request.Operation == protocol.OperationRelease || call.Response.Code == protocol.CodeExpired || call.Response.Grant.State == protocol.StateExpired
+	// A settlement undoes a release that was committed but unanswered. A later read does not show that the units were never free.
+	showsOrder = showsOrder || call.Request.Operation == protocol.OperationGetGrant && call.Response.Grant.Remaining > 0 && simulator.loss.emptiedOrders[call.Request.ID]
 	isRefusal := call.Response.Code == protocol.CodeSoldOut || call.Response.Grant.Outcome == protocol.OutcomeSoldOut
 	// The refusal that has closed the id is lost, and the history check would find no cause for that outcome.
 	showsLostClosure := call.Request.Operation == protocol.OperationGetGrant && call.Response.Grant.Outcome == protocol.OutcomeCancelled && simulator.loss.closedIDs[call.Request.ID]
