@@ -23,6 +23,10 @@ type placer struct {
 	pendingUnits, batchUnits int64
 	// restoreAt is deadline.Never unless the site has given units to another.
 	restoreAt time.Duration
+	// Before wakeAt, an advance of the pool skips placement. Each event that concerns it sets 0.
+	wakeAt time.Duration
+	// mayHaveWeights saves a small pool's donations the search for placed descendants.
+	mayHaveWeights bool
 	placement.Pool
 }
 
@@ -33,6 +37,13 @@ func (pool *Pool) getPlacer() *placer {
 		pool.earlyDemandUnits = 0
 		pool.placer.FollowCall(pool.core.now)
 	}
+	return pool.placer
+}
+
+// touchPlacer makes the pool's next advance run placement.
+func (pool *Pool) touchPlacer() *placer {
+	pool.touch()
+	pool.getPlacer().wakeAt = 0
 	return pool.placer
 }
 
@@ -64,7 +75,7 @@ func (pool *Pool) addDemand(units int64) {
 
 func (pool *Pool) touchIfPlacementIsDue() {
 	if pool.placer != nil && pool.placer.IsDue(pool.core.now) {
-		pool.touch()
+		pool.touchPlacer()
 	}
 }
 
@@ -86,15 +97,15 @@ func (pool *Pool) ReviewPlacement() {
 	if account == nil || account.IsDeleted() {
 		return
 	}
-	row := account.GetRow()
-	if pool.placer == nil && account.GetSale().FindPlacement() == nil && row.RestoreUnits == 0 && !row.HasCallRounds && !account.HasPlacedDescendant() {
+	row, isPlaced := account.GetRow(), account.GetSale().FindPlacement() != nil || account.HasPlacedDescendant()
+	if pool.placer == nil && !isPlaced && row.RestoreUnits == 0 && !row.HasCallRounds {
 		return
 	}
-	placer := pool.getPlacer()
+	placer := pool.touchPlacer()
+	placer.mayHaveWeights = placer.mayHaveWeights || isPlaced
 	if placer.ResumeRounds(pool.core.now); row.RestoreUnits > 0 && placer.restoreAt == deadline.Never {
 		placer.restoreAt = pool.core.now + placement.RestoreDelay
 	}
-	pool.touch()
 }
 
 // FollowChildren must follow the registration of a child.
@@ -107,7 +118,7 @@ func (pool *Pool) FollowChildren() {
 // PlaceSurplus must follow the Distribute of a settlement's surplus.
 func (pool *Pool) PlaceSurplus() {
 	if pool.placer != nil {
-		pool.placer.PlaceSurplus(pool.core.now)
+		pool.touchPlacer().PlaceSurplus(pool.core.now)
 	}
 }
 
@@ -118,7 +129,7 @@ func (pool *Pool) HandlePlacement(from topology.ShardID, message *protocol.Place
 		return
 	}
 	hasWaiters := pool.queue.waitingCount > 0 || slices.ContainsFunc(pool.links, func(link *link) bool { return link.getDemandedUnits() > 0 })
-	pool.getPlacer().HandleMessage(pool.core.now, from, message, hasWaiters)
+	pool.touchPlacer().HandleMessage(pool.core.now, from, message, hasWaiters)
 }
 
 // advancePlacement moves no units, so it may run anywhere in an advance.
@@ -129,19 +140,21 @@ func (pool *Pool) advancePlacement() {
 	}
 	if pool.account.IsDeleted() {
 		placer.EndPlacement()
-	} else {
+		placer.wakeAt = deadline.Never
+	} else if now >= placer.wakeAt {
 		placer.FollowCall(now)
 		placer.FollowLimit(now)
 		pool.advanceRestore()
-		if wakeAt := min(placer.restoreAt, placer.Advance(now)); wakeAt != deadline.Never {
-			pool.setTimer(wakeAt)
-		}
+		placer.wakeAt = min(placer.restoreAt, placer.Advance(now))
+	}
+	if placer.wakeAt != deadline.Never {
+		pool.setTimer(placer.wakeAt)
 	}
 	if placer.TakeNewCall() {
 		for _, name := range pool.account.GetAncestors() { // A cut-off site needs the units of every ancestor too.
 			if ancestor := pool.core.Host.GetPool(msgp.UnsafeBytes(name)); ancestor.account != nil {
-				ancestor.getPlacer().FollowDescendant(now, &placer.Pool)
-				ancestor.touch()
+				ancestor.touchPlacer().FollowDescendant(now, &placer.Pool)
+				ancestor.placer.mayHaveWeights = true
 			}
 		}
 	}
@@ -151,8 +164,8 @@ func (pool *Pool) advancePlacement() {
 func (pool *Pool) scheduleRestore() {
 	const minShareUnits = 8 * rebalance.MinSpreadUnits
 	isLarge := pool.account.GetKnownLimit() >= int64(minShareUnits*len(pool.core.Cluster.Sites))
-	if pool.IsBroker() && (isLarge || pool.placer != nil && pool.placer.HasWeights()) {
-		pool.getPlacer().restoreAt = pool.core.now + placement.RestoreDelay
+	if pool.IsBroker() && (isLarge || pool.placer != nil && pool.placer.mayHaveWeights) {
+		pool.touchPlacer().restoreAt = pool.core.now + placement.RestoreDelay
 		pool.account.SetRestoreUnits(protocol.MaxUnits)
 	}
 }
