@@ -30,9 +30,9 @@ func ShouldReplace(saved, listed *protocol.OrderState, isForced bool) (bool, err
 		return false, nil
 	case isForced:
 		return true, nil
-	case hasVersion && canFollow(listed, saved) && (listed.Version < saved.Version || saved.Version == 0):
+	case hasVersion && canFollow(listed, saved) && (listed.Version < saved.Version || saved.Version == 0 || saved.State == protocol.StateExpired):
 		return false, nil
-	case hasVersion && saved.State == protocol.StateExpired && listed.Outcome == protocol.OutcomeGranted && !canFollow(listed, saved):
+	case hasVersion && saved.State == protocol.StateExpired && listed.Outcome == protocol.OutcomeGranted:
 		return true, nil // The hold has expired only in a history that lacked the acknowledged change.
 	default:
 		return false, fmt.Errorf("the line has %s, but the shard has %s; %w", Format(listed), Format(saved), ErrDiverged)

@@ -31,6 +31,7 @@ func TestShouldReplace(t *testing.T) {
 		"lower version with fewer units":     {makeState(3, confirmed, 3, 0), makeState(2, confirmed, 1, 0), needsForce},
 		"confirm before a rollback":          {makeState(2, expired, 0, 10), makeState(2, confirmed, 4, 0), replaces},
 		"extension before a rollback":        {makeState(3, expired, 0, 10), makeState(2, held, 4, 20), replaces},
+		"partial release before a rollback":  {makeState(2, expired, 0, 10), makeState(2, held, 3, 10), keeps},
 		"hold that has since expired":        {makeState(2, expired, 0, 10), makeState(1, held, 4, 10), keeps},
 		"first change of an earlier release": {makeState(0, confirmed, 4, 0), makeState(2, released, 0, 0), replaces},
 		"decision of an earlier release":     {makeState(0, confirmed, 3, 0), makeState(1, confirmed, 4, 0), keeps},

@@ -77,8 +77,10 @@ func (s *settlement) findFrozenHome(id string) (home topology.ShardID, isFrozen 
 // Settle ends the quarantine of every pool. It changes nothing until a dry run has found no conflict and no deficit.
 func (c *Coordinator) Settle(options SettleOptions) (SettleResult, error) {
 	s := &settlement{Coordinator: c, options: options, pools: map[string]*poolSum{}, startedAtMillis: math.MaxInt64}
-	if err := s.findFrozenShards(); err != nil || len(s.frozenShards) == 0 {
+	if err := s.findFrozenShards(); err != nil {
 		return s.result, err
+	} else if len(s.frozenShards) == 0 {
+		return s.result, s.checkFinishedSettlement()
 	}
 	imports, err := s.planImports()
 	if err != nil || options.IsDryRun {

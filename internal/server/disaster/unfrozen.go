@@ -8,6 +8,21 @@ import (
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 )
 
+// checkFinishedSettlement keeps a repeat from succeeding with an order that the finished settlement's file lacked.
+func (s *settlement) checkFinishedSettlement() error {
+	if len(s.options.Lines.Orders) == 0 {
+		return nil
+	}
+	if err := s.pollShards(); err != nil {
+		return err
+	}
+	lines, err := s.mergeOrderLines()
+	if err != nil {
+		return err
+	}
+	return s.checkUnfrozenIDs(lines)
+}
+
 // checkUnfrozenIDs fails if a shard lacks an acknowledged grant or decrease that no import can add. A restore with an older
 // configuration can give an earlier shard's name or incarnation number to one that has never seen its orders.
 func (s *settlement) checkUnfrozenIDs(lines []*OrderLine) error {
@@ -28,8 +43,8 @@ func (s *settlement) checkUnfrozenIDs(lines []*OrderLine) error {
 	var errs []error
 	for _, check := range checks {
 		if !s.isErased(&OrderLine{Request: check.Request, State: *check.State}) && len(errs) < maxListedErrors {
-			errs = append(errs, fmt.Errorf("line=%d id=%q: shard=%s has not decided it in this way, and accepts no import for it. If that shard has lost writes, or the "+
-				"configuration lacked it or a recovery, run `escrowd cluster recover --site %s --force` first",
+			errs = append(errs, fmt.Errorf("line=%d id=%q: shard=%s has not decided it in this way, and accepts no import for it. If that shard has lost writes, an earlier "+
+				"settlement omitted the line, or the configuration lacked the shard or a recovery, run `escrowd cluster recover --site %s --force` first",
 				check.lineNumber, check.Request.ID, s.Cluster.FormatShard(check.shard), s.Cluster.Sites[check.shard.GetSiteIndex()].Name))
 		}
 	}

@@ -17,6 +17,23 @@ func TestSettlementRefusesAGrantThatAnUnfrozenShardLacks(t *testing.T) {
 	scenario.expectRefusedSettlement(makeFile(makeLine(makeGrant(scenario.MakeID(otherSite), 1))), "--site "+scenario.cluster.Sites[otherSite].Name+" --force")
 }
 
+// The remedy in the error restores the order, unless its units were sold again.
+func TestRepeatOfAFinishedSettlementRefusesAnOrderThatItOmitted(t *testing.T) {
+	t.Parallel()
+	scenario, lostSite, _ := newCutOffSite(t, 2, false)
+	listed, omitted := scenario.recordWrite(lostSite, makeGrant(scenario.MakeID(lostSite), 2)), makeLine(makeGrant(scenario.MakeID(lostSite), 3))
+	scenario.replaceSite(lostSite)
+	for range 2 {
+		scenario.settle(makeFile(listed))
+	}
+	scenario.expectRefusedSettlement(makeFile(listed, omitted), "--force")
+	scenario.oversell.recordRequest(omitted.Request)
+	_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.listSiteShards(lostSite), IsForced: true})
+	scenario.require(err == nil, "recover: %v", err)
+	scenario.settle(makeFile(listed, omitted))
+	scenario.expectUnits(5, 0)
+}
+
 func TestAssumedSaleConfirmsNoOverdueHold(t *testing.T) {
 	t.Parallel()
 	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
@@ -169,6 +186,19 @@ func TestSettlementRestoresAHoldThatExpiredOnlyAfterARollback(t *testing.T) {
 		scenario.expectUnits(4, 0)
 		scenario.RunFor(witnessDelay)
 	}
+}
+
+// The response to a release of an expired hold has the version of the expiry, and does not show the state of the other items.
+func TestHeldLineWithTheVersionOfItsExpiryStaysExpired(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
+	hold := scenario.recordWrite(0, makeHold(scenario.MakeID(0), 5, time.Second))
+	scenario.RunFor(witnessDelay + time.Second)
+	scenario.replaceSite(0)
+	result := scenario.settle(makeFile(makeNextLine(hold, makeRelease(hold.Request.ID, "fewer", 1))))
+	scenario.require(result.Pools[0].Surplus == result.Pools[0].Quarantined, "result=%+v, expected no restored units", result)
+	scenario.expectOrder(hold.Request.ID, protocol.StateExpired, 0)
+	scenario.expectUnits(0, 0)
 }
 
 func TestLineThatNoVersionOrdersNeedsReplace(t *testing.T) {
