@@ -172,6 +172,7 @@ Each entry records one decision or bug: the problem, the options with their numb
 - [Audit of suspected defects](audit-of-suspected-defects.md)
 - [A review of the checks that were changed after a failure](loosened-checks.md)
 - [A review of the promise check's exemptions](promise-check-exemptions.md)
+- [A review of the settlement from states and of its tests](review-of-settlement-from-states.md)
 - [Separating Raft and recovery from the replica](replication-packages.md)
 - [The features that were not released](unreleased-features.md)
 - [Merging the features into the released line](merge-of-the-features.md)

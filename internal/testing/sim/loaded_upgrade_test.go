@@ -106,7 +106,7 @@ func (scenario *scenario) expectStoredResponses(responses []storedResponse) {
 	for range 2 {
 		for index, call := range scenario.executeAll(requests) {
 			actual, expected := call.Response, responses[index].Response
-			actual.Routing, actual.GrantState, actual.Report = protocol.Routing{}, 0, nil // These describe the present.
+			actual.Routing, actual.GrantState = protocol.Routing{}, 0 // These headers describe the present.
 			scenario.require(reflect.DeepEqual(actual, expected), "%v has response=%+v, expected %+v", call, actual, expected)
 		}
 		for _, node := range nodes {

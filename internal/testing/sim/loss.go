@@ -148,14 +148,16 @@ func (simulator *Simulator) Settle(options disaster.SettleOptions) (disaster.Set
 	if !options.IsDryRun {
 		simulator.recordFault("settle")
 	}
+	var inheritedWrites map[*Call]bool
 	if simulator.loss.isUnsettled && !options.IsDryRun {
+		inheritedWrites = simulator.findInheritedWrites()
 		clear(simulator.loss.retiredShards)
 		simulator.sampleFreeUnits()
 	}
 	startedAt := simulator.now
 	result, err := simulator.newCoordinator().Settle(options)
 	if simulator.loss.isUnsettled && !options.IsDryRun { // An interrupted command can have activated some shards.
-		simulator.markLostWrites(options.Lines.Orders, startedAt)
+		simulator.markLostWrites(options.Lines.Orders, inheritedWrites, startedAt)
 	}
 	if simulator.loss.isUnsettled && err == nil && !options.IsDryRun {
 		clear(simulator.loss.lostOrders)

@@ -274,8 +274,8 @@ func (store committedRecords) GetRecord(key string) ([]byte, bool, error) {
 	return store.replicas.GetCommittedRecord(store.shard, key)
 }
 
-// saveLostOrders keeps what the nodes know of the orders with unanswered writes. It stands for a shop's own way to find out.
-func (simulator *Simulator) saveLostOrders(nodes []topology.NodeID) {
+// loadCommittedLedgers returns one ledger for each replica of the running nodes.
+func (simulator *Simulator) loadCommittedLedgers(nodes []topology.NodeID) map[topology.ShardID][]*ledger.Ledger {
 	ledgers := map[topology.ShardID][]*ledger.Ledger{}
 	for _, node := range nodes {
 		if process := simulator.nodes[node].process; process != nil {
@@ -286,6 +286,12 @@ func (simulator *Simulator) saveLostOrders(nodes []topology.NodeID) {
 			})
 		}
 	}
+	return ledgers
+}
+
+// saveLostOrders keeps what the nodes know of the orders with unanswered writes. It stands for a shop's own way to find out.
+func (simulator *Simulator) saveLostOrders(nodes []topology.NodeID) {
+	ledgers := simulator.loadCommittedLedgers(nodes)
 	for _, calls := range simulator.groupCallsByID() {
 		if id := calls[0].Request.ID; len(listUnansweredWrites(calls)) > 0 {
 			for _, source := range ledgers[simulator.getHome(id)] {

@@ -51,15 +51,42 @@ func (simulator *Simulator) markUnverifiedCalls() {
 	}
 }
 
+// findInheritedWrites returns the attempts of the releases, extensions and amendments whose results every running replica of
+// their home has. Their repeats get no exemption.
+func (simulator *Simulator) findInheritedWrites() map[*Call]bool {
+	ledgers, inherited := simulator.loadCommittedLedgers(simulator.cluster.ListNodes()), map[*Call]bool{}
+	for _, call := range simulator.recorder.calls {
+		if request := &call.Request; ledger.IsWriteToGrant(request) {
+			sources := ledgers[simulator.getHome(request.ID)]
+			inherited[call] = len(sources) > 0 && !slices.ContainsFunc(sources, func(source *ledger.Ledger) bool { return !hasResultRecord(source, request) })
+		}
+	}
+	return inherited
+}
+
+func hasResultRecord(source *ledger.Ledger, request *protocol.Request) (found bool) {
+	record, hasRecord, _ := source.GetRecord(request.ID)
+	switch operation := request.Operation; {
+	case !hasRecord:
+	case operation == protocol.OperationRelease:
+		_, found, _ = source.GetRelease(request.ID, record.GetChangeID(request), &record)
+	case operation == protocol.OperationExtend:
+		_, found, _ = source.GetExtension(request.ID, request.ReleaseID, &record)
+	case operation == protocol.OperationAmend:
+		_, found, _ = source.GetAmendment(request, &record)
+	}
+	return found
+}
+
 // markLostWrites notes the writes whose effects lines restore, but not their responses.
-func (simulator *Simulator) markLostWrites(lines []disaster.OrderLine, settledAt time.Duration) {
+func (simulator *Simulator) markLostWrites(lines []disaster.OrderLine, inherited map[*Call]bool, settledAt time.Duration) {
 	byID := map[string]*disaster.OrderLine{}
 	for index := range lines {
 		byID[lines[index].Request.ID] = &lines[index]
 	}
 	for _, call := range simulator.recorder.calls {
 		request, line := &call.Request, byID[call.Request.ID]
-		if line == nil || simulator.cluster.GetRecoveryNumber(simulator.getHome(request.ID)) == 0 {
+		if line == nil || inherited[call] || simulator.cluster.GetRecoveryNumber(simulator.getHome(request.ID)) == 0 {
 			continue
 		}
 		if line.State.Outcome == protocol.OutcomeCancelled {
@@ -86,6 +113,15 @@ type lostWrite struct {
 func (simulator *Simulator) repeatsLostWrite(call *Call) bool {
 	return slices.ContainsFunc(simulator.loss.lostWrites[call.Request.ID], func(write lostWrite) bool {
 		return call != write.Call && call.End >= write.settledAt && call.End > write.End && isSameWrite(write.Request, call.Request)
+	})
+}
+
+// omitRepeatsOfLostSuccesses keeps their order verifiable, since the original responses show the effects.
+func (simulator *Simulator) omitRepeatsOfLostSuccesses(calls []*Call) []*Call {
+	return slices.DeleteFunc(slices.Clone(calls), func(call *Call) bool {
+		return simulator.repeatsLostWrite(call) && slices.ContainsFunc(calls, func(original *Call) bool {
+			return isSuccess(original) && isSameWrite(original.Request, call.Request) && !simulator.repeatsLostWrite(original)
+		})
 	})
 }
 

@@ -150,6 +150,7 @@ func (simulator *Simulator) checkParent(creation *Call) {
 
 // checkOrder compares the replays of each write, and the sum of the writes with the final grant.
 func (simulator *Simulator) checkOrder(calls []*Call, final *protocol.Grant) error {
+	calls = simulator.omitRepeatsOfLostSuccesses(calls)
 	if simulator.mayHaveForgotten(calls[0].Request.ID, simulator.now) || calls[0].Request.Operation == protocol.OperationAdjust ||
 		slices.ContainsFunc(calls, simulator.isUnverified) {
 		return nil

@@ -145,9 +145,6 @@ func (simulator *Simulator) convertCall(call *Call) history.Call {
 		converted.Result = history.ResultOK
 	}
 	response.Replayed, response.Routing, response.GrantState = false, protocol.Routing{}, 0
-	if len(simulator.cluster.Recoveries) > 0 { // A settlement does not restore the version of a lost operation.
-		response.Grant.Version = 0
-	}
 	encoded, _ := response.MarshalMsg(nil) // Fails only for types that a response does not contain.
 	converted.BodyHash = crc32.ChecksumIEEE(encoded)
 	return converted

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
 	"github.com/escrowd/escrowd/internal/server/disaster"
@@ -54,4 +55,20 @@ func TestAssumedSaleIsCompletedAfterItsSealAndAnotherRecovery(t *testing.T) {
 	scenario.replaceSite(1)
 	scenario.settle(disaster.SettleOptions{AssumesSold: true})
 	scenario.expectUnits(60, 0)
+}
+
+// The event retention is 0 here, so only the freeze keeps the records that the repeat compares with its lines.
+func TestSettlementIsRepeatableLongAfterItsOwnDeletion(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+	scenario.createPoolAt(0, "friday", 10)
+	order := scenario.recordWrite(0, makePoolGrant(scenario.MakeID(0), "friday", 3))
+	scenario.RunFor(witnessDelay)
+	scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
+	file := makeFile(makeNextLine(order, makeRelease(order.Request.ID, "refund", 1)))
+	file.Lines.Pools = []disaster.PoolLine{{Name: "friday", IsDeleted: true}}
+	scenario.settleUntilStep(file, protocol.RecoveryStepActivate)
+	scenario.RunFor(time.Minute)
+	scenario.require(scenario.settle(file).RestoredCount == 0, "the repeat has restored the order again")
+	scenario.expectCode(protocol.CodePoolNotFound, 0, order.Request)
 }

@@ -104,6 +104,58 @@ func TestRepeatOfALostOpenAtAnAddedSiteUndoesNoClose(t *testing.T) {
 	}
 }
 
+// A frozen shard that stamped the repeat would put it above the close.
+func TestRepeatOfALostOpenUndoesNoLaterClose(t *testing.T) {
+	t.Parallel()
+	for _, file := range []disaster.SettleOptions{makeOpenFile("lost-0"), makePoolFile(disaster.PoolLine{Name: showPool, SaleCallIDs: []string{"lost-0", "close"}})} {
+		scenario, lost := loseSaleCalls(t, 1, protocol.OperationOpenPool)
+		scenario.RunFor(witnessDelay)
+		scenario.sendSaleCall(protocol.OperationClosePool, "close", 0)
+		scenario.require(scenario.expectUnavailable(0, lost[0]) == protocol.CodeRecovering, "the repeat of the open was not deferred")
+		scenario.settle(file)
+		scenario.expectCode(protocol.CodeIDConflict, 0, lost[0])
+		scenario.expectAtAllShards(protocol.CodePoolClosed)
+	}
+}
+
+// Site 1 is recovered twice, so the frozen site 0 has a lower recovery number without being a survivor.
+func TestRepeatOfALostOpenUndoesNoCloseAfterASecondRecovery(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3, 3}}, 90)
+	scenario.RunFor(witnessDelay)
+	nodes := scenario.cluster.ListNodes()
+	restoreDisks := scenario.BackUpDisks(nodes)
+	open := scenario.expectCode(protocol.CodeOK, 1, scenario.makeSiteSaleCall(protocol.OperationOpenPool, "open", 1)).Request
+	scenario.Destroy(nodes...)
+	restoreDisks()
+	scenario.startNodes(nodes)
+	_, err := scenario.Recover(disaster.RecoverOptions{Shards: scenario.cluster.ListShards(), IsForced: true, AcceptsLoss: true})
+	scenario.require(err == nil, "recover: %v", err)
+	scenario.RunFor(witnessDelay)
+	scenario.replaceSite(1)
+	scenario.RunFor(witnessDelay)
+	scenario.sendSaleCall(protocol.OperationClosePool, "close", 1)
+	scenario.submitOnce(scenario.ListSiteNodes(1)[0], open)
+	scenario.settle(makeOpenFile("open"))
+	scenario.expectCode(protocol.CodeIDConflict, 1, open)
+	scenario.expectAtAllShards(protocol.CodePoolClosed)
+}
+
+func TestReplayOfAnInheritedCallDoesNotReplaceTheSaleOfTheLine(t *testing.T) {
+	t.Parallel()
+	for inherited, expected := range map[protocol.Operation]protocol.Code{protocol.OperationOpenPool: protocol.CodePoolClosed, protocol.OperationClosePool: protocol.CodeOK} {
+		scenario := newScenario(t, Config{Seed: 1, ShardCounts: []int{3}}, 90)
+		scenario.sendSaleCall(inherited, "inherited", 0)
+		scenario.RunFor(witnessDelay)
+		scenario.rollBackSite(scenario.BackUpDisks(scenario.ListSiteNodes(0)))
+		scenario.RunFor(witnessDelay)
+		scenario.sendSaleCall(inherited, "inherited", 0)
+		scenario.settle(makePoolFile(disaster.PoolLine{Name: showPool, Sale: &protocol.SaleCall{IsOpen: expected == protocol.CodeOK}, SaleCallIDs: []string{"lost"}}))
+		scenario.sendSaleCall(inherited, "inherited", 0)
+		scenario.expectAtAllShards(expected)
+	}
+}
+
 func TestSurvivorsSaleStaysInForceWithoutALine(t *testing.T) {
 	t.Parallel()
 	for _, isAdded := range []bool{false, true} {

@@ -73,7 +73,9 @@ func (checker *checker) checkLifecycleEvents(pool *poolHistory, events []record.
 	for _, event := range events[1:] {
 		// A settlement restores opens_at, and after the loss of every site the state of the sale.
 		isExplained := slices.ContainsFunc(checker.events[record.Loss], func(loss record.Event) bool {
-			return event.Type == "scheduled" && pool.opensAt != 0 || loss.Description == "" && record.ConvertTime(event.Time) <= loss.End && event.Type != "created"
+			isOfSettlement := slices.Contains([]string{"opened", "closed", "scheduled"}, event.Type) && (event.ID == "" || strings.HasPrefix(event.ID, "settlement-")) &&
+				record.ConvertTime(event.Time) >= checker.events[record.Destruction][0].End && record.ConvertTime(event.Time) <= loss.End
+			return event.Type == "scheduled" && pool.opensAt != 0 || loss.Description == "" && isOfSettlement
 		})
 		for _, attempts := range pool.writes {
 			isExplained = isExplained || eventTypes[attempts[0].Operation] == event.Type && (event.ID == "" || event.ID == attempts[0].ID)

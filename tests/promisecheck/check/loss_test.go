@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -180,6 +181,27 @@ func TestOnlyTheReplayOfALostReleaseMayShowThePresentState(t *testing.T) {
 		loss := record.Event{Kind: record.Loss, Start: convertSeconds(test.knownUntilSeconds), End: convertSeconds(19), Description: "fra"}
 		if report := calls.verifyRecord(testOptions, loss, destruction); (len(report.Violations[OneOutcome]) > 0) != test.isViolation {
 			t.Errorf("test=%+v: %v", test, report)
+		}
+	}
+}
+
+func TestLossOfEverySiteExplainsOnlyTheSaleEventsOfItsSettlement(t *testing.T) {
+	for name, test := range map[string]struct {
+		eventType, id      string
+		destructionSeconds float64
+		isViolation        bool
+	}{
+		"a close of the settlement":      {"closed", "settlement-2", 29, false},
+		"a close with another id":        {"closed", "unsent", 29, true},
+		"a close before the destruction": {"closed", "settlement-2", 31, true},
+		"a deletion":                     {"deleted", "", 29, true},
+	} {
+		calls, destroyedAt := makeCorrectFixture(), convertSeconds(test.destructionSeconds)
+		calls.addFeed("feed", 52, append(slices.Clone(basicEvents), formatEvent(test.eventType, "p", 0, "", test.id))...) // Its time is 30 s.
+		report := calls.verifyRecord(testOptions, record.Event{Kind: record.Destruction, Start: destroyedAt, End: destroyedAt},
+			record.Event{Kind: record.Loss, Start: convertSeconds(28), End: convertSeconds(35)})
+		if (len(report.Violations[Feed]) > 0) != test.isViolation {
+			t.Errorf("%s: expected isViolation=%t, got %v", name, test.isViolation, report)
 		}
 	}
 }
