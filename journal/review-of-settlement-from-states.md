@@ -7,7 +7,7 @@ used the features from the manual, and then compared each changed check with tha
 
 A script kept one row per order on real processes, with two sites of three nodes. It sent about 800 random calls: holds, carts, choices, pools of three levels, amendments, releases, adjustments, creations and deletions.
 It lost a cut-off site or every site twice, and then compared each read, version, export, audit and feed with its rows, before and after it repeated every call.
-Eleven runs combined killed commands, lost responses, omitted remotely durable orders, unmodified export lines, files with a BOM, CRLF and stale lines, and orders, backups and unsettled recoveries of `443e1dfa`.
+Eleven runs, of which four ended at a refused settlement below, combined killed commands, lost responses, omitted remotely durable orders, unmodified export lines, files with a BOM, CRLF and stale lines, and orders, backups and unsettled recoveries of `443e1dfa`.
 
 No listed order was lost, and no pool was oversold. The versions agreed between HTTP, batches, streams and the proxy. 960 requests on reserved ids were refused, also after a failover and a restart.
 
@@ -31,10 +31,11 @@ Two limits remain, because a line has no history. The repeat of a lost operation
 | Replays of stored directories ignored `Report` | Needless | Restored |
 | `checkShortPool` is skipped under `SkipsStateChecks` | Sound: the totals that it reads are not kept then | |
 | Reads of restored closed ids, and cancels that saw a lost deletion, are exempt | Sound: each has a lost cause, and neither has units | |
+| A read of an order whose unanswered release a settlement has undone is exempt | Sound: `TestLossSeeds` seed 86 had lost such a release of 14 units, and reported an oversell of 14 before the loss. A partial release can cause the same false report | |
 | After the loss of every site, the promise check accepted any event of a pool before the settlement's end | Too wide | It accepts only an open, close or schedule of the settlement, after the destruction |
 | The promise check lets a lost write's repeat show the present state, and its events merge | Sound: that starts at `KNOWN UNTIL`, and the reads and sums are still checked | |
 | Its upgrade rules lost the mixed-release cases | Stricter: an earlier release's behaviour is now accepted only before the upgrade | |
-| Its compaction scenario waits for 10 minutes, and frees the second pool without load | Weaker, but the first pool is still freed under load and crashes | |
+| Its compaction scenario waits for 10 minutes, and frees the second pool without load | Weaker. The first pool is still freed under load and crashes, but no scenario of the default run meets a compaction any more. The simulator's do | |
 | Tests of the order and the ambiguity of calls, of reused ids and of the deletion clock were deleted | Sound: their subject is gone | |
 | Tests of repeated opens and closes at frozen shards, and of a repeat after the settlement's own deletion, were deleted with them | Their rules remain | Four are ported |
 | Real-process upgrades from formats 1, 2, 3 and 5 were deleted | Sound: `TestStoredDirectoriesOpen` opens real files of each, and `TestLoadedDirectoriesReplayEveryResponse` replays loaded clusters through interrupted conversions | Run once more on real processes with kills: each format replayed 307 of 307 calls, and sold its remaining units |
