@@ -43,6 +43,9 @@ A retirement now counts its eight unanswered pings.
 its readmission is on another witness's record, or it responds to the poll, or it returns later and halts the shard. The stall oracle permits no wait for a node that has been stopped throughout one timeout of a fault-free leader (`absence.go`).
 The loss oracle of the fault sequences omits a local witness that is retired on the restored disks and unreachable at the restore.
 
+Seed 475 of the `mixed` variant then reported a stall that looked like a fault of retirement. It was an older gap of the stall oracle, which omitted the witnesses in a site that was added to a cluster of several sites.
+Rule 17 waits for them, and that witness's disk had hung less than a second after the voter's power loss. `TestRebootWaitsForTheWitnessOfAnAddedSite` now requires that the oracle and the shard agree in both directions.
+
 ## Review
 
 This review is model-labelled, by a model that did not write the change.

@@ -96,7 +96,7 @@ func (simulator *Simulator) canReachRequiredWitnesses(id topology.ShardID, voter
 	const polledFounderCount, maxUnreachableSubstitutes = 8, 2
 	isUnreachable := func(node *node) bool { return !node.isReachableFrom(voter) && !node.isLongDead(id) }
 	required, lastSiteIndex := simulator.listLocalWitnesses(id, nil), 0
-	for _, witness := range simulator.listRemoteWitnesses(id) {
+	for _, witness := range append(simulator.listRemoteWitnesses(id), simulator.listAddedSiteWitnesses(id)...) {
 		required, lastSiteIndex = append(required, witness), witness.GetSiteIndex()
 	}
 	var substitutes []topology.NodeID
@@ -113,9 +113,19 @@ func (simulator *Simulator) canReachRequiredWitnesses(id topology.ShardID, voter
 	return simulator.countNodes(required, isUnreachable) == 0 && simulator.countNodes(substitutes, isUnreachable) <= maxUnreachableSubstitutes
 }
 
+const minWitnessCount = 3
+
+// listAddedSiteWitnesses returns the witnesses in the sites that were added after a shard, which confirm nothing but must respond.
+func (simulator *Simulator) listAddedSiteWitnesses(id topology.ShardID) (witnesses []topology.NodeID) {
+	cluster := simulator.cluster
+	for siteIndex := len(cluster.LimitToMapVersion(cluster.GetShardMapVersion(id)).Sites); siteIndex < len(cluster.Sites); siteIndex++ {
+		witnesses = append(witnesses, simulator.listFirstUndrainedNodes(siteIndex, id, (minWitnessCount+siteIndex-1)/siteIndex)...)
+	}
+	return witnesses
+}
+
 // listRemoteWitnesses returns the nodes of other sites to which docs/replication.md says that a shard reports.
 func (simulator *Simulator) listRemoteWitnesses(id topology.ShardID) (witnesses []topology.NodeID) {
-	const minWitnessCount = 3
 	siteCount := len(simulator.cluster.LimitToMapVersion(simulator.cluster.GetShardMapVersion(id)).Sites)
 	for siteIndex := range simulator.cluster.Sites {
 		switch {

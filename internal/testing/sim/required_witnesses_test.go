@@ -193,3 +193,28 @@ func TestDrainedVotersOnFormerMachinesWaitForTheirSuccessors(t *testing.T) {
 	scenario.startNodes(initialVoters)
 	scenario.requireWaitForNodes(grant, nodes[len(initialVoters):]...)
 }
+
+// The oracle must permit exactly the waits for an added site's nodes that rule 17 requires. Its node 0 is the witness of shard 0.
+func TestRebootWaitsForTheWitnessOfAnAddedSite(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		stoppedIndexes []int
+		isResumed      bool
+	}{{[]int{0}, false}, {[]int{1, 2}, true}, {[]int{1, 2, 3}, false}} {
+		t.Run(fmt.Sprint(test.stoppedIndexes), func(t *testing.T) {
+			scenario := newScenario(t, Config{ShardCounts: []int{3, 3, 3}}, 9000)
+			siteIndex := scenario.AddSite(4)
+			scenario.finishGrowth()
+			scenario.RunFor(witnessDelay)
+			for _, index := range test.stoppedIndexes {
+				scenario.Kill(topology.MakeNodeID(siteIndex, index))
+			}
+			scenario.stopAndBackUp((*Simulator).Crash, initialVoters)
+			scenario.startNodes(initialVoters)
+			hasQuorum := scenario.hasQuorum(0)
+			scenario.RunFor(3 * time.Second)
+			scenario.require(scenario.hasLeadership(0) == test.isResumed && hasQuorum == test.isResumed,
+				"hasLeadership=%v hasQuorum=%v, expected both to be %v", scenario.hasLeadership(0), hasQuorum, test.isResumed)
+		})
+	}
+}
