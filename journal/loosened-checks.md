@@ -80,3 +80,11 @@ The record was deleted with the test's directory, so the lost write was inferred
 The checker now skips the figures of a complete status from a destruction until 1 s after its settlement, if its node then ran the previous release, or a proxy or client selected the node.
 The first version exempted every node of a mixed cluster. A second model agreed with the diagnosis, by reading, and asked for this narrower rule.
 The other disaster scenarios keep the whole check. `TestOnlyThePreviousBuildMayHaveWrongFiguresBeforeASettlement` holds each bound.
+
+## Three checks after the loop's pacing and the pings of witnesses
+
+| Test | Failure | Replacement |
+| --- | --- | --- |
+| `TestLeadershipLeavesSlowNode`, three nodes | The p99 beside a slow node was 1.59 times the healthy one, against a limit of 1.5. Both had improved: over 12 seeds, from 10.1 and 8.2 ms to 7.1 and 4.9 | An increase of at most 4 ms. The ratio had permitted 4.1 |
+| `TestReplicationCost` | An idle shard sent 74.8 packets a second, against 59. Its 4 s contained one round of [pings](witness-retirement.md), which come every 7.5 s | The same limits without pings. `TestWitnessPingCost` permits those 10.7 packets and wakeups a second. **This cost is new**, and about a sixth of an idle shard's |
+| `TestDivergentConfigurationAddsNoShard` | A deletion finished before its repeat, which had no key and so got the documented `404`. `443e1dfa` fails likewise in 1 of 24 seeds | The deletion has a key |

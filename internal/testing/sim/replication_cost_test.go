@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
+	"github.com/escrowd/escrowd/internal/replication/shard"
 	"github.com/escrowd/escrowd/internal/testing/longtest"
 )
 
@@ -22,9 +23,10 @@ func (cost replicationCost) String() string {
 }
 
 // measureReplicationCost sends each shard of five sites writeRate writes a second, none of which involves another shard.
-func measureReplicationCost(tb testing.TB, seed uint64, shardsPerSite int, writeRate float64, duration time.Duration) replicationCost {
+func measureReplicationCost(tb testing.TB, config Config, shardsPerSite int, writeRate float64, duration time.Duration) replicationCost {
 	tb.Helper()
-	scenario := &scenario{New(Config{Seed: seed, ShardCounts: slices.Repeat([]int{shardsPerSite}, 5), SkipsStateChecks: true}), tb}
+	config.ShardCounts, config.SkipsStateChecks = slices.Repeat([]int{shardsPerSite}, 5), true
+	scenario := &scenario{New(config), tb}
 	scenario.WaitUntilReady()
 	scenario.randomizeTimerPhases()
 	scenario.RunFor(5 * time.Second)
@@ -32,8 +34,8 @@ func measureReplicationCost(tb testing.TB, seed uint64, shardsPerSite int, write
 	before, packetCount := scenario.GetStatistics(), scenario.network.packetCount
 	var calls []*Call
 	for writeRate > 0 && scenario.now < startedAt+duration && scenario.err == nil {
-		shard := drawElement(scenario.random, shards)
-		calls = append(calls, scenario.Submit(shard.GetPreferredNode(), protocol.Request{Operation: protocol.OperationCancel, ID: scenario.MakeShardID(shard)}, nil))
+		home := drawElement(scenario.random, shards)
+		calls = append(calls, scenario.Submit(home.GetPreferredNode(), protocol.Request{Operation: protocol.OperationCancel, ID: scenario.MakeShardID(home)}, nil))
 		scenario.RunFor(drawExponential(scenario.random, time.Duration(float64(time.Second)/writeRate)/time.Duration(len(shards))))
 	}
 	scenario.RunFor(max(0, startedAt+duration-scenario.now))
@@ -48,6 +50,21 @@ func measureReplicationCost(tb testing.TB, seed uint64, shardsPerSite int, write
 	return cost
 }
 
+// makeConfigWithoutPings leaves out the pings of witnesses, whose period is longer than a measurement. TestWitnessPingCost bounds them.
+func makeConfigWithoutPings(seed uint64) Config {
+	return Config{Seed: seed, Tuning: shard.Tuning{ReplacementTimeout: time.Hour}}
+}
+
+func TestWitnessPingCost(t *testing.T) {
+	longtest.SkipByDefault(t)
+	t.Parallel()
+	const period, pingedNodeCount = defaultReplacementTimeout / 2, 40
+	with, without := measureReplicationCost(t, Config{Seed: *firstSeed}, 10, 0, period), measureReplicationCost(t, makeConfigWithoutPings(*firstSeed), 10, 0, period)
+	if maxRate := 2 * pingedNodeCount / period.Seconds(); with.packets-without.packets > maxRate || with.wakeups-without.wakeups > maxRate || with.fsyncs > 0 {
+		t.Errorf("an idle shard costs %v with pings and %v without, expected at most maxRate=%.1f more packets and wakeups", with, without, maxRate)
+	}
+}
+
 func TestReplicationCost(t *testing.T) {
 	longtest.SkipByDefault(t)
 	t.Parallel()
@@ -57,7 +74,7 @@ func TestReplicationCost(t *testing.T) {
 		const seedCount = 8 // The timer phases of one seed change the idle wakeups by up to 4%.
 		var cost replicationCost
 		for seed := range uint64(seedCount) {
-			sample := measureReplicationCost(t, *firstSeed+seed, 10, writeRate, 4*time.Second)
+			sample := measureReplicationCost(t, makeConfigWithoutPings(*firstSeed+seed), 10, writeRate, 4*time.Second)
 			cost.packets += sample.packets / seedCount
 			cost.wakeups += sample.wakeups / seedCount
 			cost.fsyncs += sample.fsyncs / seedCount
@@ -71,9 +88,9 @@ func TestReplicationCost(t *testing.T) {
 // BenchmarkReplicationCost logs the costs in larger clusters.
 func BenchmarkReplicationCost(b *testing.B) {
 	for _, writeRate := range []float64{0, 0.2, 2, 30, 200} {
-		b.Logf("nodeCount=200 writeRate=%v: %v", writeRate, measureReplicationCost(b, *firstSeed, 40, writeRate, 5*time.Second))
+		b.Logf("nodeCount=200 writeRate=%v: %v", writeRate, measureReplicationCost(b, Config{Seed: *firstSeed}, 40, writeRate, 5*time.Second))
 	}
 	for _, writeRate := range []float64{0, 30} {
-		b.Logf("nodeCount=1000 writeRate=%v: %v", writeRate, measureReplicationCost(b, *firstSeed, 200, writeRate, 3*time.Second))
+		b.Logf("nodeCount=1000 writeRate=%v: %v", writeRate, measureReplicationCost(b, Config{Seed: *firstSeed}, 200, writeRate, 3*time.Second))
 	}
 }

@@ -79,8 +79,7 @@ func runSlowdowns(t *testing.T, slowdowns map[string]slowdown, runSeed func(*tes
 func TestLeadershipLeavesSlowNode(t *testing.T) {
 	longtest.SkipByDefault(t)
 	runSlowdowns(t, listSlowdowns(), func(t *testing.T, seed uint64, slowDown slowdown) {
-		// With three nodes, no shard can commit with the faster of two followers any more.
-		nodeCount, maxRatio := []int{10, 3}[seed%2], []float64{1.25, 1.5}[seed%2]
+		nodeCount := []int{10, 3}[seed%2]
 		scenario := newSlownessScenario(t, seed, nodeCount)
 		healthyP99 := getWaitQuantile(scenario.runHashedGrants(3*time.Second), 0.99)
 		slowNode, electionCount := scenario.drawSiteNode(0), scenario.countElections()
@@ -90,7 +89,11 @@ func TestLeadershipLeavesSlowNode(t *testing.T) {
 		slowP99 := getWaitQuantile(scenario.runHashedGrants(6*time.Second), 0.99) // Outlasts the first backoff.
 		electionCount = scenario.countElections() - electionCount
 		t.Logf("healthyP99=%v slowP99=%v electionCount=%d", healthyP99, slowP99, electionCount)
-		scenario.require(slowP99.Seconds() <= maxRatio*healthyP99.Seconds() && electionCount == 1, "expected at most maxRatio=%v, and 1 election", maxRatio)
+		maxIncrease := healthyP99 / 4
+		if nodeCount == 3 { // No shard can commit with the faster of two followers any more.
+			maxIncrease = 4 * time.Millisecond
+		}
+		scenario.require(slowP99-healthyP99 <= maxIncrease && electionCount == 1, "expected at most maxIncrease=%v, and 1 election", maxIncrease)
 		scenario.RestoreSpeed(slowNode)
 		scenario.runHashedGrants(2 * time.Second)
 		scenario.require(scenario.isLeader(slowNode), "node=%d does not lead after its recovery", slowNode)
