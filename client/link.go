@@ -65,8 +65,9 @@ type link struct {
 	sentCalls []*itemCall
 	// windowCount is the number of pending calls that count against the window.
 	windowCount int
-	// decidedCount is the number of those that have had a decision since the last tick, and lastDecidedCount in the tick before.
-	decidedCount, lastDecidedCount int
+	// decidedCount is the number of those that have had a decision since the last tick. recentDecidedCounts has the two ticks before.
+	decidedCount        int
+	recentDecidedCounts [2]int
 	// conn is nil unless a stream is open.
 	conn *linestream.Conn
 	// isRunning is set from the start of a dial to the end of its stream.
@@ -274,7 +275,7 @@ func (link *link) makeTimeoutError(timeout time.Duration) error {
 func (link *link) handleTick() {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	link.decidedCount, link.lastDecidedCount = 0, link.decidedCount
+	link.decidedCount, link.recentDecidedCounts = 0, [2]int{link.decidedCount, link.recentDecidedCounts[0]}
 	if !link.isRunning || link.usesBatches {
 		return
 	}

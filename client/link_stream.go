@@ -15,7 +15,7 @@ import (
 const (
 	// windowSize bounds the calls in progress at the node's own shards, below the burst that a node admits.
 	// Waiting here is cheaper than a refusal and a retry. Forwarded and parked calls do not count. A node also admits
-	// what it completed in 100 ms, so the window grows to what it has decided in the last tick.
+	// what it completed in 100 ms, so the window grows to what it has decided in each of the last two ticks.
 	windowSize = 3072
 )
 
@@ -87,7 +87,7 @@ func (link *link) takeMessage(message []byte, nextIndex *int64) (_ []byte, isDue
 		return message, false // Copies of its calls would only add to the backlog of an unresponsive node.
 	}
 	isBlocked := func() bool {
-		return len(message) >= linestream.FullMessageSize || link.windowCount >= max(windowSize, link.lastDecidedCount)
+		return len(message) >= linestream.FullMessageSize || link.windowCount >= max(windowSize, min(link.recentDecidedCounts[0], link.recentDecidedCounts[1]))
 	}
 	for now := readClock(); !isBlocked() && link.queue.peekCall() != nil; {
 		call := link.queue.popCall()

@@ -53,7 +53,9 @@ One rare path, the return of units to the operator after a recovery, had made ev
 
 ## What failed
 
-- **A window of 75 ms.** A node admits 100 ms of its own rate, so a dip caused refusals, and the p99 of one-thread nodes reached 0.4 to 1.1 s. It is 50 ms now, with 0.2 to 0.3 s.
+- **A window of 75 ms.** A node admits 100 ms of its own rate, so a dip caused refusals, and the p99 of one-thread nodes reached 0.4 to 1.1 s. The results below are with the last 50 ms.
+  Commits arrive in bursts, so that still caused refusals in six of seven runs with holds, and a p99 of up to 0.7 s. One further run failed, with its message lost, probably because a confirm missed its 1 s hold.
+  The window is now the lower of the last two such periods: no refusal in four runs with holds, at 175 (173–181) against 170 (160–188) thousand, and 336 in three runs with grants, at 491 against 494.
 - **One thread for every load.** With 256 callers it gave 89 (82–93) against 93 (88–96) thousand, and with `GOMAXPROCS=1` it lost 6%. It now needs 256 calls in one iteration, and four threads.
   Only handing iterations to the loop's goroutine, without locking its thread, gained nothing: 545 against 558.
 - **Spinning for 200 µs** before the loop sleeps, on its own thread: 622 against 604 in batches, and 101 against 89 with 256 callers, for 12% more CPU there. Small machines cannot spare it. Not kept.
