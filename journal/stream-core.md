@@ -96,7 +96,8 @@ A broker's `core.Pool` takes 416 bytes and each link 256, beside the ledger's 40
 The first four rows have one cause: a return cannot travel to the requests. The modelled hand-offs join only brokers, so they would fix two. A hand-off from a member to its broker needs a model first.
 
 The switch also needs the conversion of stored hand-offs. Until then a tagged build must not open a directory of the other core: it would count handed units twice.
-[streams_excluded.txt](../internal/testing/sim/testdata/streams_excluded.txt) lists each simulator test that it does not pass, with the reason.
+It has passed about 1,300 seeds on successive versions, apart from the failures below, and not yet the 2,000 on one version that the switch needs.
+[streams_excluded.txt](../internal/testing/sim/testdata/streams_excluded.txt) lists each test of the simulator's default run that it does not pass, with the reason. The long tests have not all run: of those, `TestCartsAndReleasesOfSoldOutPoolsFinishInTime`, `TestMessagesPerResponseDoNotGrowWithTheCluster` and `TestExtensionRacesExpiry` fail. The allocator's unit tests still assume the old core.
 
 ## Constants
 
@@ -115,5 +116,7 @@ The switch also needs the conversion of stored hand-offs. Until then a tagged bu
 - **Heartbeats kept each other awake** when the round trip exceeded their interval, so a cluster never fell silent.
 - **Units stayed in flight** when their receiver failed over before its credit committed: the packet was delivered, and the sender's session went idle. A link that awaits a receipt now keeps it awake.
 - **A renewed query never got its response** if the source had missed the end of the last one, so a choice in a cut probed its options one at a time and timed out. A standing report now counts at once.
+- **Two starving carts each kept the unit that the other lacked.** A preemption during a scan left the queue's smallest quantity too high, so no demand was sent. One of 700 seeds over all variants found it.
+  Another of those (5593, `raft`, at `1cc1c2bb`) got `home_unreachable` 2.06 s after a heal that needed a vouch. That is outside the core, and not diagnosed.
 - **A match never looked past the first 64 requests**, so returns that fitted later ones waited for their slot.
 - [A review](stream-review.md) found two more. The model found another two before the code ran: [a deposed member ended a lowering, and a new incarnation acknowledged for its predecessor](shard-stream-model.md).

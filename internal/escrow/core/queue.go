@@ -169,7 +169,7 @@ func (pool *Pool) serveWaiters(view *view) {
 	if queue.isGathering = false; queue.suspendedCount > 0 {
 		pool.resumeRequests(view)
 	}
-	minUnits := int64(protocol.MaxUnits)
+	minUnits, skippedCount := int64(protocol.MaxUnits), int32(0)
 	for index := queue.start; queue.waitingCount > 0 && index < len(queue.items); index++ {
 		item := queue.items[index]
 		if item.state != itemWaiting {
@@ -190,10 +190,10 @@ func (pool *Pool) serveWaiters(view *view) {
 		case pool.account.GetFree() < queue.minWaitingUnits:
 			return
 		default:
-			minUnits = min(minUnits, item.neededUnits)
+			minUnits, skippedCount = min(minUnits, item.neededUnits), skippedCount+1
 		}
 	}
-	if pool.queue.reservedUnits == 0 { // Otherwise a preemption may have added an item behind the scan.
+	if skippedCount == queue.waitingCount { // Otherwise a preemption has added an item behind the scan.
 		queue.minWaitingUnits = minUnits
 	}
 }
