@@ -42,7 +42,7 @@ type lossState struct {
 	unorderedReleases map[string]bool
 	// lostOrders has, until the settlement, the last commits of destroyed nodes for the ids with unanswered writes.
 	lostOrders map[string]*disaster.OrderLine
-	// emptiedOrders holds those of the ids whose last commit left no unit. It outlasts the settlement.
+	// emptiedOrders holds the granted ones of those ids whose last commit left no unit. It outlasts the settlement.
 	emptiedOrders map[string]bool
 	lostWrites    map[string][]lostWrite
 	// closedIDs had a line with protocol.OutcomeCancelled.

@@ -297,7 +297,8 @@ func (simulator *Simulator) saveLostOrders(nodes []topology.NodeID) {
 			for _, source := range ledgers[simulator.getHome(id)] {
 				if line, known := readLostOrder(source, calls), simulator.loss.lostOrders[id]; line != nil && (known == nil || known.State.Version <= line.State.Version) {
 					simulator.loss.lostOrders[id] = line
-					simulator.loss.emptiedOrders[id] = !slices.ContainsFunc(line.State.Items, func(item protocol.Item) bool { return item.Remaining > 0 })
+					simulator.loss.emptiedOrders[id] = line.State.Outcome == protocol.OutcomeGranted &&
+						!slices.ContainsFunc(line.State.Items, func(item protocol.Item) bool { return item.Remaining > 0 })
 				}
 			}
 		}

@@ -137,10 +137,20 @@ func (simulator *Simulator) checkRepeatsOfLostWrites() {
 	}
 }
 
+// showsUndoneRelease reports whether read shows units that a lost commit had freed without any response saying so.
+// A settlement gives those back to the order, so read does not prove that they were never free.
+func (simulator *Simulator) showsUndoneRelease(read *Call) bool {
+	id := read.Request.ID
+	return read.Request.Operation == protocol.OperationGetGrant && read.Response.Grant.Remaining > 0 && simulator.loss.emptiedOrders[id] &&
+		!slices.ContainsFunc(simulator.recorder.calls, func(call *Call) bool {
+			isReturn := call.Request.Operation == protocol.OperationRelease || call.Request.Operation == protocol.OperationCancel
+			return call.Request.ID == id && isReturn && isSuccess(call) && call.Response.Grant.Remaining == 0 && call.End < read.Start
+		})
+}
+
 func (simulator *Simulator) isUnverified(call *Call) bool {
 	showsOrder := call.Request.Operation == protocol.OperationRelease || call.Response.Code == protocol.CodeExpired || call.Response.Grant.State == protocol.StateExpired
-	// A settlement undoes a release that was committed but unanswered. A later read does not show that the units were never free.
-	showsOrder = showsOrder || call.Request.Operation == protocol.OperationGetGrant && call.Response.Grant.Remaining > 0 && simulator.loss.emptiedOrders[call.Request.ID]
+	showsOrder = showsOrder || simulator.showsUndoneRelease(call)
 	isRefusal := call.Response.Code == protocol.CodeSoldOut || call.Response.Grant.Outcome == protocol.OutcomeSoldOut
 	// The refusal that has closed the id is lost, and the history check would find no cause for that outcome.
 	showsLostClosure := call.Request.Operation == protocol.OperationGetGrant && call.Response.Grant.Outcome == protocol.OutcomeCancelled && simulator.loss.closedIDs[call.Request.ID]

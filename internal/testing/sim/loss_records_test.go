@@ -29,3 +29,33 @@ func TestRefusalBesideALostWriteMustStayARefusal(t *testing.T) {
 	scenario.err = nil
 	scenario.require(err != nil && strings.Contains(err.Error(), "got sold_out, and also"), "err=%v, expected a violation for %v", err, repeat)
 }
+
+// The settlement's file omits a release whose units were sold again. That is an error only if the release was acknowledged.
+func TestHistoryCheckPermitsUndoingOnlyAnUnansweredRelease(t *testing.T) {
+	t.Parallel()
+	for _, isAcknowledged := range []bool{false, true} {
+		scenario, lostSite, _ := newCutOffSite(t, 1, true)
+		scenario.network.faults = nil
+		order, resale := makeGrant(scenario.MakeID(lostSite), 90), makeGrant(scenario.MakeID(lostSite), 90)
+		scenario.expectCode(protocol.CodeOK, lostSite, order)
+		scenario.RunFor(witnessDelay)
+		scenario.Partition(scenario.ListSiteNodes(lostSite))
+		for _, request := range []protocol.Request{makeRelease(order.ID, "", 0), makeRelease(order.ID, "second", 0), resale, makeRelease(resale.ID, "", 0)} {
+			scenario.expectCode(protocol.CodeOK, lostSite, request)
+			scenario.RunFor(time.Millisecond)
+		}
+		for _, call := range scenario.recorder.calls {
+			if request := call.Request; request.ID == order.ID && request.Operation == protocol.OperationRelease && (!isAcknowledged || request.ReleaseID != "") {
+				call.Response = protocol.Response{Code: protocol.CodeTimeout}
+			}
+		}
+		scenario.replaceSite(lostSite)
+		scenario.settle(makeFile(makeLine(order)))
+		read := scenario.expectCode(protocol.CodeOK, lostSite, protocol.Request{Operation: protocol.OperationGetGrant, ID: order.ID})
+		scenario.require(read.Response.Grant.Remaining == 90, "%v, expected remaining=90", read)
+		scenario.CheckHistory()
+		err := scenario.err
+		scenario.err = nil
+		scenario.require((err != nil) == isAcknowledged, "err=%v with isAcknowledged=%t", err, isAcknowledged)
+	}
+}

@@ -73,6 +73,37 @@ func TestPowerLossDoesNotWaitForLongDeadNodes(t *testing.T) {
 	}
 }
 
+// loseOnlyOtherSiteAndReboot leaves site 1 stopped.
+func (scenario *scenario) loseOnlyOtherSiteAndReboot() {
+	scenario.grantAndWaitForReports()
+	scenario.stopAndBackUp((*Simulator).Crash, scenario.ListSiteNodes(1))
+	scenario.RunFor(3 * retirementDelay)
+	scenario.requireRetiredWitnesses()
+	scenario.rebootNodes(scenario.ListSiteNodes(0))
+}
+
+// The voters cannot tell this from TestSnapshotsFromALongCutWaitForTheOtherSites.
+func TestKnownBugPowerLossBesideTheOnlyOtherSiteLongDead(t *testing.T) {
+	expectScenarioFailure(t, stallSymptom, []int{4, 3}, func(scenario *scenario) {
+		scenario.loseOnlyOtherSiteAndReboot()
+		scenario.WaitForCommits("the other site has long been dead", 0)
+	})
+}
+
+// None of its witnesses is retired, so the wait lasts until the last one returns, and needs no operator.
+func TestWaitForTheOnlyOtherSiteEndsAtItsReturn(t *testing.T) {
+	t.Parallel()
+	scenario := newScenario(t, Config{ShardCounts: []int{4, 3}}, 9000)
+	scenario.loseOnlyOtherSiteAndReboot()
+	for _, id := range scenario.ListSiteNodes(1) {
+		scenario.RunFor(3 * time.Second)
+		scenario.expectStoppedShard(0, "waiting for witnesses=")
+		scenario.Start(id)
+	}
+	scenario.require(scenario.hasQuorum(0), "hasQuorum=false, expected true")
+	scenario.WaitForCommits("every node runs on an intact disk", 0)
+}
+
 // The witnesses of other sites have the grant on record, and are unreachable at the restore.
 func TestSnapshotsFromALongCutWaitForTheOtherSites(t *testing.T) {
 	t.Parallel()
