@@ -68,7 +68,7 @@ The earlier release also lost that sale if the witness stayed dead throughout th
 a cut of 18 s, a snapshot, the heal, a sale of all 90 units that every witness recorded, and a rollback during another cut. The site sold a 91st unit. Links fail several times a week, and every earlier release waited here.
 The fault sequences would have accepted that at any depth, because their oracle excused whatever the disks had retired.
 
-**So a node of another site is now retired only while a witness in another site responds** (`isolated_leader_retires_witnesses`). One is therefore always awaited, and a sale that has reached every live witness is never lost by a retirement.
+**So a node of another site is now retired only while a witness in another site responds** (`isolated_leader_retires_witnesses`). One is therefore always awaited, and a sale that has reached every live witness is lost by a retirement only if the others are rolled back too.
 That witness must respond in the last quarter of the silence. Pings have different phases, so with a margin of an eighth, a cut still retired two of three witnesses (`TestCutRetiresNoRemoteWitnessAtAnyPingPhase`).
 The oracle now excuses no remote witness. With that, `cut-site,wait,back-up,heal,cut-site,REBOOT-AND-RESTORE-SITE` fails under the failpoint.
 
@@ -81,6 +81,31 @@ One added site is exempt. Its witnesses are in no read quorum, so the first site
 On real processes, a site also served 0.1 to 1.6 s after each of 18 power losses that followed a voter swap, a drain, an added site, another site's recovery, a wiped witness or the upgrade, most of them beside dead nodes.
 Under the promise check's load on three idle cores, it took 1.4, 1.6 and 1.7 s. The 2,625 sequences of depth 2 on the layouts `3,3` and `3,3,3` have no violation.
 Of 1,800 random ones of depth 6, none has an unpermitted loss, and 13 stall in the two known ways: a returned directory that lags, or a single site without records. Of their 12 minimal forms, 11 also stall under `witness_not_retired` or on the earlier release.
+
+## Second review
+
+This review is model-labelled too, by a third model. It covers the first review's changes, with one mutation at a time of the monitor or an oracle.
+
+| Change | Verdict | Mutation, and the test that catches it |
+| --- | --- | --- |
+| `7b18ec17`: "the only other site" became "all but one remote node" | Necessary, since a power loss beside that dead site equals a rollback to a snapshot from a cut. But the removed case was left without a test. `TestKnownBugPowerLossBesideTheOnlyOtherSiteLongDead` now has the stall, and `TestWaitForTheOnlyOtherSiteEndsAtItsReturn` its end | No responding witness required: five tests. A margin of a quarter of the timeout instead of three: `TestCutRetiresNoRemoteWitnessAtAnyPingPhase` |
+| `7b18ec17`: the stall oracle permits that wait | As strict as the rule. One remote witness in contact ends the excuse | No remote node is retired, or the oracle asks for two witnesses in contact: `TestPowerLossDoesNotWaitForLongDeadNodes` |
+| `0e707404`: eight unanswered pings | Sound. It only delays a retirement, and loosened no test | The count is ignored, or never reset: `TestRespondingNodesAreNeverRetired`. 16 pings: `TestPowerLossDoesNotWaitForLongDeadNodes` |
+| `6a170944`: a read of an order whose release a settlement undid is not checked | **Too loose.** It also excused the undoing of an acknowledged release, if the order had another unanswered one, and covered refused orders. Now only a granted order is excused, and only until a response shows it empty | A settlement without an acknowledged release whose units were sold again: `TestHistoryCheckPermitsUndoingOnlyAnUnansweredRelease`, which fails with the oracle of that commit, and also without any excuse |
+
+**Retirement adds one kind of loss.** The voters are rolled back to snapshots that look like a power loss, those list a witness as retired, that witness is unreachable again, and no reachable node has a later record.
+It has three forms. Each has an expected failure, and none loses the sale under `witness_not_retired`.
+
+| Why no other witness has a later record | Test |
+| --- | --- |
+| A cut hid the witness's return and the sale from them | `TestAssumptionRetiredWitnessHoldsTheOnlyRecord` |
+| They are rolled back too, or the shard has no other, as with four nodes. This needs no cut | `TestAssumptionRetiredWitnessIsTheOnlyNodeNotRolledBack` |
+| They are all in the only added site, which was cut off at the snapshot and is again | `TestAssumptionOnlyAddedSiteIsRetiredOnSnapshots` |
+
+In each, the running nodes have the same disks and messages as after a power loss from which they must resume. Only the third is a choice: without the exemption in `listReferenceWitnesses`,
+such a first site would wait as in any cluster of two sites, and the last step of `TestAddedSiteRevealsARestoreOfTheFirstSite` would stall. It was kept, because that stall is a regression of rule 17 too.
+
+The runbook said that a site which was cut off needs one witness in another site after a power loss. It needs all that it had not retired before the cut.
 
 ## Results
 

@@ -6,7 +6,8 @@
  * Properties: restored voters resume only if each witness that was sent a later state is unresponsive, and had been retired and
  * not heard from again at the snapshot. They do not resume if witnesses respond and none has a record. Intact voters resume if
  * each witness responds with a record, or has been down since before its retirement. Remote witnesses are retired only while another
- * responds, so restored voters never resume if all of them were sent a later state.
+ * responds, so restored voters never resume if all of them were sent a later state. correct_for_local_witnesses omits that
+ * condition, and also models the witnesses of a cluster's only added site. No witness is rolled back here: rollback.pml has that.
  */
 mtype = {
   correct,

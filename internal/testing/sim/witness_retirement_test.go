@@ -293,3 +293,25 @@ func TestShardThatSkippedARetiredWitnessHaltsAtItsReturn(t *testing.T) {
 		scenario.expectStoppedShard(0, "halted")
 	})
 }
+
+// Every witness records the grant, and no link is cut. The others are rolled back with the voters, or the cluster has no other.
+func TestAssumptionRetiredWitnessIsTheOnlyNodeNotRolledBack(t *testing.T) {
+	for _, shardCounts := range [][]int{{4}, {3, 3}} {
+		t.Run(fmt.Sprint(shardCounts), func(t *testing.T) {
+			expectScenarioFailure(t, lossSymptom, shardCounts, func(scenario *scenario) {
+				nodes := scenario.cluster.ListNodes()
+				others, witness := nodes[:len(nodes)-1], nodes[len(nodes)-1]
+				scenario.Kill(witness)
+				scenario.RunFor(retirementDelay + time.Second)
+				restoreOld := scenario.BackUpDisks(others)
+				scenario.Start(witness)
+				grant := scenario.grantAtShard(0, 5)
+				scenario.RunFor(3 * time.Second)
+				scenario.stopAndBackUp((*Simulator).Crash, nodes)
+				restoreOld()
+				scenario.startNodes(others)
+				scenario.requireNoLoss(0, grant)
+			})
+		})
+	}
+}
