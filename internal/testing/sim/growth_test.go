@@ -153,8 +153,7 @@ func TestDivergentConfigurationAddsNoShard(t *testing.T) {
 		scenario.restartNodesWith(divergent.ListNodes(), &divergent)
 		scenario.CreateShards()
 		scenario.RunFor(growthTimeout)
-		request := makeDeletion(true)
-		request.ID = "deletion" // It may finish before its repeat, which without a key gets pool_not_found.
+		request := makePoolDeletion(showPool, "deletion", true) // It may finish before its repeat, which without a key gets pool_not_found.
 		deletion := scenario.submitOnce(0, request)
 		scenario.require(deletion.Response.Code.IsRetryable(), "%v", deletion)
 		scenario.require(!slices.ContainsFunc(second, scenario.isRegistered), "a shard of the divergent map serves")
