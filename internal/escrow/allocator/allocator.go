@@ -34,7 +34,7 @@ type Log interface {
 	GetTerm() uint64
 	GetOpenBatchSize() int
 	GetSpaceLevel() protocol.SpaceLevel
-	CanPropose(now time.Duration) bool
+	CanPropose() bool
 	Propose()
 	GetProposedCount() uint64
 	GetCommittedCount() uint64

@@ -53,7 +53,7 @@ func (*singleShard) GetShard() topology.ShardID                           { retu
 func (shard *singleShard) GetTerm() uint64                                { return shard.term }
 func (shard *singleShard) GetOpenBatchSize() int                          { return shard.openBatchSize }
 func (shard *singleShard) GetSpaceLevel() protocol.SpaceLevel             { return shard.spaceLevel }
-func (shard *singleShard) CanPropose(time.Duration) bool                  { return !shard.isStalled }
+func (shard *singleShard) CanPropose() bool                               { return !shard.isStalled }
 func (*singleShard) ConfirmDelivery(topology.ShardID, time.Duration) bool { return true }
 func (*singleShard) GetLeaderTerm(topology.ShardID) uint64                { return 1 }
 func (shard *singleShard) GetProposedCount() uint64                       { return shard.batchCount }

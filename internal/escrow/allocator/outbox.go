@@ -146,7 +146,7 @@ func (outbox *outbox) flush(now time.Duration) {
 	}
 	needsBatch := outbox.needsBatch()
 	switch {
-	case needsBatch && outbox.Log.CanPropose(now):
+	case needsBatch && outbox.Log.CanPropose():
 		outbox.ledger.Flush()
 		outbox.Log.Propose()
 		outbox.needsNewEntry, outbox.lastProposedAt = false, now

@@ -208,7 +208,7 @@ func (n *benchmarkNode) writeRecords(now time.Duration) time.Duration {
 			leadership.PutRecord(key, value[:])
 		}
 	}
-	if leadership.GetOpenBatchSize() > 0 && leadership.CanPropose(now) {
+	if leadership.GetOpenBatchSize() > 0 && leadership.CanPropose() {
 		leadership.PutRow("pool", value[:])
 		leadership.Propose()
 		w.firstArrivals = append(w.firstArrivals, w.nextArrival)

@@ -16,7 +16,7 @@ func TestOnlyLargeBatchFollowsBulkBatch(t *testing.T) {
 	}{{bulkBytes - 1, 1, true}, {bulkBytes, 1, false}, {bulkBytes, bulkBytes, true}} {
 		leadership.inflight = []*batch{{data: make([]byte, test.inflightBytes)}}
 		leadership.open.data = make([]byte, test.openBytes)
-		if actual := leadership.CanPropose(manager.now); actual != test.expected {
+		if actual := leadership.CanPropose(); actual != test.expected {
 			t.Errorf("CanPropose=%t with %+v", actual, test)
 		}
 	}

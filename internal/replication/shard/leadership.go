@@ -3,7 +3,6 @@ package shard
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/escrowd/escrowd/internal/base/failpoint"
 	"github.com/escrowd/escrowd/internal/cluster/protocol"
@@ -111,7 +110,7 @@ func (l *Leadership) GetRecord(key string) (value []byte, found bool, err error)
 
 // CanPropose reports whether Propose may be called. It is false while the pipeline is full, the disk is behind, or the
 // leader or the membership is changing. It can become true only after ReplicaManager.Advance or when the open batch grows.
-func (l *Leadership) CanPropose(time.Duration) bool {
+func (l *Leadership) CanPropose() bool {
 	return !l.isBlocked() && len(l.inflight) < maxInflightBatches && !l.isWaitingForBulkCommit() && !l.replica.manager.log.isBacklogged() &&
 		l.replica.manager.hasSpaceForEntries(len(l.open.data))
 }

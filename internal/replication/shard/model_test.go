@@ -127,7 +127,7 @@ func (m *model) runWriters(manager *ReplicaManager, previous []*writer, now time
 			shard.lastAcknowledged = max(shard.lastAcknowledged, current.pending[0].number)
 			current.pending = current.pending[1:]
 		}
-		if leadership.GetOpenBatchSize() > 0 && leadership.CanPropose(now) {
+		if leadership.GetOpenBatchSize() > 0 && leadership.CanPropose() {
 			leadership.Propose()
 		}
 		writers = append(writers, current)

@@ -218,7 +218,7 @@ func TestWritesLeaveASlowCheckpointItsSpace(t *testing.T) {
 		})
 		for index := 0; !isWritten; index++ {
 			s.writeToFirstShard(func(l *Leadership) {
-				if l.CanPropose(s.now) {
+				if l.CanPropose() {
 					l.PutRecord(fmt.Sprint("confirm-", index), make([]byte, 8<<10))
 				}
 			})
@@ -341,7 +341,7 @@ func (s *testSite) writeIgnoringSpaceLevel(duration time.Duration, write func(l 
 	for end := s.now + duration; s.now < end; s.requireFreeSpace() {
 		if leader := s.findLeader(0); leader != nil {
 			leader.runOnLoop(leader.manager, func() {
-				if l := leader.manager.findReplica(0).leadership; l != nil && l.CanPropose(s.now) {
+				if l := leader.manager.findReplica(0).leadership; l != nil && l.CanPropose() {
 					write(l, writeCount)
 					writeCount++
 				}

@@ -259,7 +259,7 @@ func (shard *modelShard) GetShard() topology.ShardID   { return shard.ID }
 func (*modelShard) GetTerm() uint64                    { return 1 }
 func (*modelShard) GetSpaceLevel() protocol.SpaceLevel { return protocol.SpaceSufficient }
 func (shard *modelShard) GetOpenBatchSize() int        { return len(shard.open.data) }
-func (*modelShard) CanPropose(time.Duration) bool      { return true }
+func (*modelShard) CanPropose() bool                   { return true }
 func (shard *modelShard) GetProposedCount() uint64 {
 	return shard.committedBatch + uint64(len(shard.proposed))
 }
