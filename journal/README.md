@@ -148,6 +148,7 @@ Each entry records one decision or bug: the problem, the options with their numb
 - [What the model of the stream protocol found](shard-stream-model.md)
 - [Reviewing and testing the stream protocol](stream-review.md)
 - [Placement in the stream core](stream-placement.md)
+- [The stream core on real processes](stream-core-on-processes.md)
 - [Modelling recovery with membership changes](recovery-model.md)
 - [What the simulator found](simulator-findings.md)
 - [A simulator that can find faults in recovery](simulator-variants.md)
