@@ -88,3 +88,9 @@ The other disaster scenarios keep the whole check. `TestOnlyThePreviousBuildMayH
 | `TestLeadershipLeavesSlowNode`, three nodes | The p99 beside a slow node was 1.59 times the healthy one, against a limit of 1.5. Both had improved: over 12 seeds, from 10.1 and 8.2 ms to 7.1 and 4.9 | An increase of at most 4 ms. The ratio had permitted 4.1 |
 | `TestReplicationCost` | An idle shard sent 74.8 packets a second, against 59. Its 4 s contained one round of [pings](witness-retirement.md), which come every 7.5 s | The same limits without pings. `TestWitnessPingCost` permits those 10.7 packets and wakeups a second. **This cost is new**, and about a sixth of an idle shard's |
 | `TestDivergentConfigurationAddsNoShard` | A deletion finished before its repeat, which had no key and so got the documented `404`. `443e1dfa` fails likewise in 1 of 24 seeds | The deletion has a key |
+
+A second model reviewed these (model-labelled), and accepted all three:
+
+- The deletion's test is as strict, and still fails under `divergent_map_registered`.
+- The idle cost is a raised budget, and no equal replacement. It is bounded: with pings three times as frequent, `TestWitnessPingCost` fails at 84.9 packets a second against 56.1 without. No test bounds the sum under write load.
+- The slow node's limit is lower in milliseconds, 9.2 against the earlier 12.3, but its ratio rose from 1.5 to about 1.8. The worst of the 24 cases adds 3.0 ms. This one was read and run, but not mutated.
