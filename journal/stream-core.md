@@ -96,7 +96,7 @@ A broker's `core.Pool` takes 416 bytes and each link 256, beside the ledger's 40
 The first four rows have one cause: a return cannot travel to the requests. The modelled hand-offs join only brokers, so they would fix two. A hand-off from a member to its broker needs a model first.
 
 The switch also needs the conversion of stored hand-offs. Until then a tagged build must not open a directory of the other core: it would count handed units twice.
-It has passed about 1,300 seeds on successive versions, apart from the failures below, and not yet the 2,000 on one version that the switch needs.
+`c2b59ab3` passed 1,300 seeds over all variants, of the 2,000 that the switch needs. [Real processes](stream-core-on-processes.md) have their own entry.
 [streams_excluded.txt](../internal/testing/sim/testdata/streams_excluded.txt) lists each test of the simulator's default run that it does not pass, with the reason. The long tests have not all run: of those, `TestCartsAndReleasesOfSoldOutPoolsFinishInTime`, `TestMessagesPerResponseDoNotGrowWithTheCluster` and `TestExtensionRacesExpiry` fail. The allocator's unit tests still assume the old core.
 
 ## Constants
