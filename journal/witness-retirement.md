@@ -45,6 +45,7 @@ The loss oracle of the fault sequences omits a local witness that is retired on 
 
 Seed 475 of the `mixed` variant then reported a stall that looked like a fault of retirement. It was an older gap of the stall oracle, which omitted the witnesses in a site that was added to a cluster of several sites.
 Rule 17 waits for them, and that witness's disk had hung less than a second after the voter's power loss. `TestRebootWaitsForTheWitnessOfAnAddedSite` now requires that the oracle and the shard agree in both directions.
+A second model traced that seed on its own, reached the same cause, and found that the oracle now requires the nodes that `selectLateWitnesses` and the manual name.
 
 ## Review
 
