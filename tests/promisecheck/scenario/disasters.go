@@ -110,7 +110,7 @@ var deficitPattern = regexp.MustCompile(`pool="([^"]+)" has surplus=-`)
 
 // settleFromOrders lists unanswered writes only as the remedy for a deficit.
 func (run *run) settleFromOrders(scope traffic.SettlementScope) {
-	path, calls := filepath.Join(run.directory, "orders.jsonl"), run.recorder.GetRecord().Calls
+	path, calls := filepath.Join(run.directory, "orders.jsonl"), run.recorder.ListStartedCalls()
 	tryFile := func(content []byte, flags ...string) error {
 		run.requireSuccess(os.WriteFile(path, content, 0o600))
 		_, err := run.cluster.RunConfigCommand(run.ctx, append([]string{"cluster", "settle", "--orders", path}, flags...)...)

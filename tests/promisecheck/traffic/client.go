@@ -135,11 +135,7 @@ func (client *Client) sendAttempt(ctx context.Context, route Route, request reco
 	})
 	driver := drivers[route.DriverIndex%len(drivers)]
 	call := record.Call{Request: request, Driver: driver.GetName(), Node: route.Endpoint.Name, RetryLoopStart: retryLoopStart}
-	call.Start = record.GetTime()
-	call.Response = driver.SendRequest(ctx, route.Endpoint, request)
-	call.End = record.GetTime()
-	client.recorder.AddCall(call)
-	return call.Response
+	return client.recorder.RecordCall(call, func() record.Response { return driver.SendRequest(ctx, route.Endpoint, request) })
 }
 
 // Sleep waits for the duration, and returns an error if ctx ends first.

@@ -34,3 +34,22 @@ func TestSettlementFileHasEachOrdersLastState(t *testing.T) {
 		}
 	}
 }
+
+func TestSettlementFileHasRequestOfPendingGrant(t *testing.T) {
+	var recorder record.Recorder
+	var file []byte
+	grant := record.Request{Operation: record.Grant, GrantID: "order", Pool: "p", Quantity: 4, Durability: "remote"}
+	recorder.RecordCall(record.Call{Request: grant}, func() record.Response {
+		recorder.RecordCall(record.Call{Request: record.Request{Operation: record.Cancel, GrantID: "order"}}, func() record.Response {
+			return record.Response{Status: 200, GrantVersion: 2, Body: `{"pool":"p","quantity":4,"outcome":"granted","state":"released"}`}
+		})
+		file = EncodeSettlementFile(recorder.ListStartedCalls(), SettlementScope{})
+		return record.Response{Status: 503}
+	})
+	if expected := `"request":{"id":"order"`; !strings.Contains(string(file), expected) {
+		t.Errorf("file=%s lacks %s", file, expected)
+	}
+	if callCount := len(recorder.ListStartedCalls()); callCount != 2 {
+		t.Errorf("callCount=%d, expected 2", callCount)
+	}
+}
