@@ -267,3 +267,32 @@ A model-labelled run at `9875c6f` passed 34 of 36 scenarios, with 742,385 calls.
   so it judged only the replay's interval. The record passes if that interval starts at the `423`. A delayed copy of the request would explain it, and the API allows one. That copy is
   inferred, and was not seen. Either the check must allow it, or the product must prevent it.
 - **`upgrade-moved-replicas`** found a transient halt in the log of the old build. The check should read only the lines after the upgrade.
+
+## Repeat at 2620d529
+
+A model-labelled check of the default build, by a model that wrote none of its code. The *final* runs used `be390f01`, whose Go files are those of `2620d529`.
+The *first* used `aeafce4a`, whose product code differs by one unused argument. They shared 16 cores of a busy machine. No run found a wrong response.
+
+| Promises | Check | First | Final |
+| --- | --- | --- | --- |
+| The [six guarantees](../docs/guarantees.md#promises), closes, expiry, the feed, versions, reserved ids, `settle --orders`, halts, the upgrade | `tests/promisecheck`, seed 1 | All 48 scenarios pass, with 1.58 million calls | The short set, the five disasters and two site reboots pass: 27 scenarios, 689,000 calls |
+| The first five, also while shards lack a quorum | A separate checker, on 12 or more nodes and proxies | Three runs: 978,000 attempts, 281 faults. See below | One run: 495,000 attempts, 121 faults. See below |
+| The seven faults that were reported against 0.6.0 | A script for each | 7 pass | 7 pass |
+| Ids stay reserved for 10 minutes, with `event_retention = "1s"` | Grants and adjustments reuse 72 ids beside kills, wipes, reboots and cuts | 585 s and 59 faults: all 23,162 decisions are `422 id_conflict` | 80 s: so are all 3,116 |
+| `open`, `closed_ancestor` and `423` follow a parent and a grandparent | Statuses, lists and grants beside kills, pauses and cuts | 9,452 right | 9,425 right |
+| An unknown column creates nothing; an import survives kills | Seven bad files; 8,000 pools with `--ignore-column` | Pass | Pass |
+| A bad file and `--dry-run` change nothing. A settlement keeps the higher version, operation ids and reserved ids | A site sells during a cut and is destroyed; with and without `--assume-sold` | Pass without; the other run had a wrong expected sum | Both pass |
+
+The slowest shard recovered in 1.65 s. The README's curl session and demo work as shown. Its p99 of 5.4 ms was outdated, and is now 5.1.
+
+**Every run of the separate checker failed on one or both of two [known issues](../docs/known-issues.md).** The release 0.6.0 fails alike, with 8 and 9 cases in 421,000 attempts.
+
+- In 19 attempts, a call on an existing order of a serving shard got `503` while other shards had no quorum, in some until the end of a 19 s outage. The two orders that were traced fit a blocked handoff.
+- 15 `sold_out` responses were true only because of holds that were over 2 s overdue. Those that the report lists came during an outage or within a second of its end.
+
+**Checks that were changed.** The separate checker required `open` to ignore ancestors. It now requires every ancestor to be open, or else the named one to be closed and all below it open. It still detects its 31 planted defects.
+`tests/promisecheck` wrote the settlement's file from completed calls only, so an order whose cancel had overtaken its pending grant lacked its `request`. It now includes pending calls, and the four scenarios that destroy disks pass with that.
+The settlement script was wrong twice: it listed a pool as deleted that was not, which `settle` rightly refused, and it miscounted the surplus by one.
+
+**Not checked here:** lost unsynced writes, clock skew, full disks and tokens' scopes; the brief's 200 servers and peak rate; the figures of `docs/performance.md`;
+an id's reuse after the retention; the settlement of a recovery that 0.6.0 began; and the stream core. The four small scripts are not in the repository.
