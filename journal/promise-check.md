@@ -292,6 +292,7 @@ The slowest shard recovered in 1.65 s. The README's curl session and demo work a
 
 **Checks that were changed.** The separate checker required `open` to ignore ancestors. It now requires every ancestor to be open, or else the named one to be closed and all below it open. It still detects its 31 planted defects.
 `tests/promisecheck` wrote the settlement's file from completed calls only, so an order whose cancel had overtaken its pending grant lacked its `request`. It now includes pending calls, and the four scenarios that destroy disks pass with that.
+A second model read both changes and found them as strict: the first checks each pool of the chain by the old rule, and the second changes the file but no rule.
 The settlement script was wrong twice: it listed a pool as deleted that was not, which `settle` rightly refused, and it miscounted the surplus by one.
 
 **Not checked here:** lost unsynced writes, clock skew, full disks and tokens' scopes; the brief's 200 servers and peak rate; the figures of `docs/performance.md`;

@@ -87,4 +87,4 @@ The two failures are open:
   The probable cause is that the first leader's grace period and its wait for inherited leases outlasted its term, and the second began its own. That is unconfirmed.
   Seeds 1 to 6 then passed on both cores at `c2b59ab3`. Their longest expiry delays were 0.10–1.06 s on the old core and 0.81–1.40 s on streams.
 - **`site-lost`: a race in the check itself.** It writes the settlement's file from the calls that have ended. A grant with remote durability was still in flight while its cancel had been acknowledged,
-  so its line lacked `request`, and `settle` rightly refused the file. That run ended before the settlement. A second one at `c2b59ab3` did not meet the race, and passed.
+  so its line lacked `request`, and `settle` rightly refused the file. That run ended before the settlement. A second one at `c2b59ab3` did not meet the race, and passed. `42b7daf4` fixed the check.
