@@ -94,3 +94,12 @@ A second model reviewed these (model-labelled), and accepted all three:
 - The deletion's test is as strict, and still fails under `divergent_map_registered`.
 - The idle cost is a raised budget, and no equal replacement. It is bounded: with pings three times as frequent, `TestWitnessPingCost` fails at 84.9 packets a second against 56.1 without. No test bounds the sum under write load.
 - The slow node's limit is lower in milliseconds, 9.2 against the earlier 12.3, but its ratio rose from 1.5 to about 1.8. The worst of the 24 cases adds 3.0 ms. This one was read and run, but not mutated.
+
+## A hold in the grace period of a slow recovery
+
+CI failed once in `upgrade-dead-voter`: a hold was still held 2.17 s after it was due. Its shard had recovered 1.65 s after the start, because a poll gives a dead witness a second.
+A new leader then expires nothing for 0.75 s, as the manual says, and the load's holds last from 1 ms. The check allowed 2 s from the heal for both together, so it contradicted the manual whenever a recovery took over 1.25 s.
+The record was deleted with the test's directory, so this cause is inferred: it needs a TTL of at most 0.23 s, and many of the load's holds have 0.2 s.
+
+On two cores each, 12 more runs had recoveries of 1.68 to 2.03 s and delays of 0.68 to 2.07 s. Eight runs of `443e1dfa` had 1.76 to 2.11 s and 0.49 to 1.92 s, so the delay is not new.
+The check now also permits the 0.75 s after the measured first grant of a shard in the hold's site. That grant is still due within 2 s. Both are close to their limits beside a dead witness, which a shorter wait for it would fix.

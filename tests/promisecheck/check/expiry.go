@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/escrowd/escrowd/tests/promisecheck/record"
@@ -9,8 +11,11 @@ import (
 // timestampTolerance is how old a node's clock reading may be when it decides a request.
 const timestampTolerance = time.Second
 
-// clockSaveInterval is that of spec/expiry.md.
-const clockSaveInterval = time.Second
+// These are those of spec/expiry.md.
+const (
+	clockSaveInterval = time.Second
+	expiryGracePeriod = 750 * time.Millisecond
+)
 
 // checkExpiry checks that exactly the unconfirmed holds expire, and that they do so on time.
 func (checker *checker) checkExpiry(grant *grantHistory) {
@@ -47,10 +52,18 @@ func (checker *checker) checkExpiryDelay(grant *grantHistory) {
 		delay, _ := checker.getAvailableDuration(latestExpiry, call.Start)
 		checker.report.LongestExpiryDelay = max(checker.report.LongestExpiryDelay, delay)
 		healedTime, _ := checker.getTimeSinceHeal(call.Start)
-		if delay > checker.options.ProgressTimeout || min(delay, healedTime) > documentedLimit {
+		if delay > checker.options.ProgressTimeout || min(delay, healedTime) > documentedLimit && !checker.isInGracePeriod(grant.id, call.Start) {
 			checker.addViolation(Expiry, "still held after delay=%v: %v", delay, call)
 		}
 	}
+}
+
+// isInGracePeriod reports whether a shard of id's site had its first grant after a fault at most expiryGracePeriod before instant.
+func (checker *checker) isInGracePeriod(id string, instant record.Time) bool {
+	return slices.ContainsFunc(checker.events[record.Recovery], func(recovery record.Event) bool {
+		site, _, _ := strings.Cut(recovery.Description, "/")
+		return canBeHomeSite(site, id) && recovery.End <= instant && instant <= recovery.End.Add(expiryGracePeriod)
+	})
 }
 
 // getLatestExpiry returns expires_at, unless an outage of its site began during the hold. That then keeps the time that it had left at

@@ -62,6 +62,8 @@ func TestTwoSecondLimitAppliesUnlessTheMachineStalled(t *testing.T) {
 		"quick first grant":    {combineMutations(), []record.Event{makeEvent(record.Recovery, 20, 21.9)}, ""},
 		"late first grant":     {combineMutations(), []record.Event{makeEvent(record.Recovery, 20, 22.1)}, "the first grant"},
 		"long wait":            {func(calls fixture) { calls["decrease"].RetryLoopStart = convertSeconds(39) }, nil, "undecided for 2.5s"},
+		"hold in its grace":    {moveCall("read held", 22.1), []record.Event{makeEvent(record.Recovery, 20, 21.4)}, ""},
+		"hold after its grace": {moveCall("read held", 22.1), []record.Event{makeEvent(record.Recovery, 20, 21.3)}, "still held"},
 		"hold that is overdue": {moveCall("read held", 22.1), nil, "still held"},
 	} {
 		calls := makeCorrectFixture()
