@@ -98,8 +98,12 @@ A second model reviewed these (model-labelled), and accepted all three:
 ## A hold in the grace period of a slow recovery
 
 CI failed once in `upgrade-dead-voter`: a hold was still held 2.17 s after it was due. Its shard had recovered 1.65 s after the start, because a poll gives a dead witness a second.
-A new leader then expires nothing for 0.75 s, as the manual says, and the load's holds last from 1 ms. The check allowed 2 s from the heal for both together, so it contradicted the manual whenever a recovery took over 1.25 s.
+A new leader then expires nothing for 0.75 s, as the manual says, and the load's holds last from 1 ms. The check allowed 2 s from the heal for both together, so it contradicted the manual whenever a leader was elected over 1.25 s after the heal.
 The record was deleted with the test's directory, so this cause is inferred: it needs a TTL of at most 0.23 s, and many of the load's holds have 0.2 s.
 
-On two cores each, 12 more runs had recoveries of 1.68 to 2.03 s and delays of 0.68 to 2.07 s. Eight runs of `443e1dfa` had 1.76 to 2.11 s and 0.49 to 1.92 s, so the delay is not new.
-The check now also permits the 0.75 s after the measured first grant of a shard in the hold's site. That grant is still due within 2 s. Both are close to their limits beside a dead witness, which a shorter wait for it would fix.
+On two cores each, 12 more runs had recoveries of 1.68 to 2.03 s and delays of 0.68 to 2.07 s. Those count from the processes' start, and the enforced 2 s from when they listen.
+Eight runs of `443e1dfa` had 1.76 to 2.11 s and 0.49 to 1.92 s. They failed the unrelated check of grant versions, and three had machine stalls. So the slow recovery is not new, but only this build has shown a delay above 2 s, twice.
+
+The check now also permits the 0.75 s after the measured first grant of a shard that can be the hold's home. That grant is still due within 2 s.
+A model-labelled review agreed that the old rule was wrong, and asked for the match of shards. **The new rule still permits more than the manual, by at most 0.75 s:** the period starts at that grant and not at the election,
+it does not require an election, and an id that names no shard takes any that is possible. A shorter wait for a dead witness would make the exemption needless.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -58,11 +59,15 @@ func (checker *checker) checkExpiryDelay(grant *grantHistory) {
 	}
 }
 
-// isInGracePeriod reports whether a shard of id's site had its first grant after a fault at most expiryGracePeriod before instant.
+var shardPrefixPattern = regexp.MustCompile(`^@[^:/]+/[0-9]+:`)
+
+// isInGracePeriod reports whether a shard that can be id's home had its first grant after a fault at most expiryGracePeriod before instant.
 func (checker *checker) isInGracePeriod(id string, instant record.Time) bool {
 	return slices.ContainsFunc(checker.events[record.Recovery], func(recovery record.Event) bool {
-		site, _, _ := strings.Cut(recovery.Description, "/")
-		return canBeHomeSite(site, id) && recovery.End <= instant && instant <= recovery.End.Add(expiryGracePeriod)
+		shard, _, _ := strings.Cut(recovery.Description, " ")
+		site, _, _ := strings.Cut(shard, "/")
+		namesOtherShard := shardPrefixPattern.MatchString(id) && !strings.HasPrefix(id, "@"+shard+":")
+		return canBeHomeSite(site, id) && !namesOtherShard && recovery.End <= instant && instant <= recovery.End.Add(expiryGracePeriod)
 	})
 }
 

@@ -25,3 +25,13 @@ func TestOnlyAnOutageDuringAHoldPostponesItsExpiry(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPossibleHomeShardHasAGracePeriod(t *testing.T) {
+	recovery := record.Event{Start: convertSeconds(20), End: convertSeconds(21.5), Description: "fra/1 after start fra-1"}
+	checker := &checker{events: map[record.EventKind][]record.Event{record.Recovery: {recovery}}}
+	for id, expected := range map[string]bool{"a": true, "@fra:a": true, "@fra/1:a": true, "@fra/10:a": false, "@fra/0:a": false, "@iad:a": false} {
+		if actual := checker.isInGracePeriod(id, convertSeconds(22.1)); actual != expected {
+			t.Errorf("id=%s has isInGracePeriod=%t, expected %t", id, actual, expected)
+		}
+	}
+}
