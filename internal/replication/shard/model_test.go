@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -106,7 +105,7 @@ type writer struct {
 }
 
 // runWriters returns a writer for each Leadership of manager, after acknowledging and proposing its writes.
-func (m *model) runWriters(manager *ReplicaManager, previous []*writer, now time.Duration) (writers []*writer) {
+func (m *model) runWriters(manager *ReplicaManager, previous []*writer) (writers []*writer) {
 	for _, leadership := range manager.GetLeaderships() {
 		shard := m.getShard(leadership.GetShard())
 		current := &writer{model: m, leadership: leadership}

@@ -337,7 +337,7 @@ func (n *testNode) runOnLoop(manager *ReplicaManager, handleEvent func()) {
 	handleEvent()
 	err := manager.Advance(s.now)
 	if err == nil {
-		n.writers = s.model.runWriters(manager, n.writers, s.now)
+		n.writers = s.model.runWriters(manager, n.writers)
 		err = manager.Advance(s.now)
 	}
 	if err != nil {

@@ -150,6 +150,7 @@ func (simulator *Simulator) auditPools() {
 
 // sumRemainingUnits adds up one page of grants and the pages that follow it.
 func (simulator *Simulator) sumRemainingUnits(page *Call) (units int64) {
+	hasCursor := map[string]bool{}
 	for report := page.Response.Report; report != nil; report = page.Response.Report {
 		for _, grant := range report.Grants {
 			units += grant.Remaining
@@ -157,6 +158,11 @@ func (simulator *Simulator) sumRemainingUnits(page *Call) (units int64) {
 		if report.NextCursor == "" {
 			break
 		}
+		if hasCursor[report.NextCursor] {
+			simulator.reportViolation("pool=%q: the list of grants repeats cursor=%q", page.Request.Pool, report.NextCursor)
+			break
+		}
+		hasCursor[report.NextCursor] = true
 		request := page.Request
 		request.Query = &protocol.Query{Shard: request.Query.Shard, Cursor: report.NextCursor}
 		page = simulator.Execute(request.Query.Shard.GetSiteIndex(), request)
